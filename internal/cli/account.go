@@ -174,6 +174,7 @@ func (r accountsResult) Print(w io.Writer) {
 }
 
 func (c accountList) Run(ctx context.Context, w io.Writer) error {
+	c.manyCalls = true
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
 		accounts, err := ledger.Accounts(ctx, manage.Page(c.Paged))
 		return c.printOrFail(w, accountsResult(accounts), err)

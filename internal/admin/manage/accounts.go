@@ -1,6 +1,7 @@
 package manage
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"time"
@@ -105,10 +106,14 @@ type Accounts struct {
 
 // Accounts lists those that are not deleted. It needs the admin's key.
 func (c Client) Accounts(ctx context.Context, page Page) (Accounts, error) {
-	listed, err := c.ListAccounts(ctx, &pb.ListAccountsRequest{After: page.After, Limit: page.Limit})
-	result := Accounts{Accounts: []Account{}, Next: listed.GetNext()}
-	for _, a := range listed.GetAccounts() {
-		result.Accounts = append(result.Accounts, describeAccount(a))
+	const accountsPerRead = 10_000
+	for result := (Accounts{Accounts: []Account{}, Next: page.After}); ; {
+		listed, err := c.ListAccounts(ctx, &pb.ListAccountsRequest{After: result.Next, Limit: cmp.Or(page.Limit, accountsPerRead)})
+		for _, a := range listed.GetAccounts() {
+			result.Accounts = append(result.Accounts, describeAccount(a))
+		}
+		if result.Next = listed.GetNext(); result.Next == "" || page.Limit > 0 {
+			return result, err
+		}
 	}
-	return result, err
 }

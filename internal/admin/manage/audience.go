@@ -64,7 +64,7 @@ func (c Client) ChannelsByViewers(ctx context.Context, account, state string, pa
 		return Channels{}, err
 	}
 	var found []listedChannel
-	rest, watched := &pb.ListChannelsRequest{Account: account, OnlyLive: state == "live"}, map[string]bool{}
+	rest, watched := &pb.ListChannelsRequest{Account: account, OnlyLive: state == "live", OnlySuspended: state == "suspended"}, map[string]bool{}
 	if after.viewers == 0 {
 		rest.After = after.name
 	} else {

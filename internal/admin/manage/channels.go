@@ -203,7 +203,7 @@ func (c Client) pageOf(ctx context.Context, found []listedChannel, page Page, cu
 
 // Channels lists an account's channels, or with no account all of them. With a state, it lists only those that are in it.
 func (c Client) Channels(ctx context.Context, account, state string, page Page) (Channels, error) {
-	request := &pb.ListChannelsRequest{Account: account, After: page.After, OnlyLive: state == "live"}
+	request := &pb.ListChannelsRequest{Account: account, After: page.After, OnlyLive: state == "live", OnlySuspended: state == "suspended"}
 	found, err := c.firstChannels(ctx, request, page.needs(), func(l listedChannel) bool { return l.isIn(state) })
 	return c.pageOf(ctx, found, page, func(l listedChannel) string { return l.record.Name }), err
 }

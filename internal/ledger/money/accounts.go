@@ -34,6 +34,8 @@ type account struct {
 	// inOtherCells counts those that are not, in each cell but 0.
 	inOtherCells map[uint32]int
 	withdrawals  int
+	// restreamBytes adds up its channels'.
+	restreamBytes int
 	// awaitingCharge is the part of Paid that is neither charged nor refunded yet.
 	awaitingCharge uint64
 	// unpaid holds the orders that make up Arrears, oldest first.

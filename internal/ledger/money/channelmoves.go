@@ -102,6 +102,7 @@ func (s *catalog) countChannel(c *pb.Channel, sign int) {
 	s.channelsIn[c.Cell] += sign
 	a := s.accounts[c.Account]
 	s.standbyReviews.add(a)
+	a.restreamBytes += sign * restreamBytes(c.Restreams...)
 	if c.Cell != 0 {
 		if a.inOtherCells == nil {
 			a.inOtherCells = map[uint32]int{}

@@ -173,7 +173,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 				return err
 			}
 		}
-		if err := changeRestreams(changed, r); err != nil {
+		if err := s.changeRestreams(changed, r); err != nil {
 			return err
 		}
 		s.accounts[c.Account].takeSlatePicture(changed, r.Settings)

@@ -9,10 +9,19 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
-// listPageBytes ends a page before its limit, since an owner can make a record large.
-const listPageBytes = 2 << 20
+const (
+	// listPageBytes ends a page before its limit, since an owner can make a record large.
+	listPageBytes = 2 << 20
+	// maxUnpagedBytes is for a request with no limit, whose caller would take a first page for the whole list.
+	maxUnpagedBytes = 32 << 20
+	// maxSkipped ends a page that finds little, so that no change waits long for the lock.
+	maxSkipped = 10_000
+)
+
+var errUnpaged = Refuse(Invalid, "the whole list has over %d MB; give a limit, and ask for each next page", maxUnpagedBytes>>20)
 
 type namedRecord interface {
 	proto.Message
@@ -26,23 +35,34 @@ func namesAfter(names *btree.Set[string], after string) iter.Seq[string] {
 	}
 }
 
+// A paging says where a page must end.
+type paging struct {
+	limit uint32
+	// mayBeEmpty says that the caller asks for the next page even then.
+	mayBeEmpty bool
+	// mayBeRefused is false while commands of the last release are in use, which page only if told to.
+	mayBeRefused bool
+}
+
 // page returns the first records of these names, and the cursor of the next page if there is one. A name that is not listed is skipped.
-func page[R namedRecord](names iter.Seq[string], limit uint32, listed func(name string) (R, bool)) (records []R, next string) {
-	bytes := 0
+func page[R namedRecord](names iter.Seq[string], p paging, listed func(name string) (R, bool)) (records []R, next string, _ error) {
+	bytes, skipped := 0, 0
 	for name := range names {
 		record, ok := listed(name)
-		if !ok {
-			continue
-		}
-		if limit > 0 {
-			if len(records) == int(limit) || bytes >= listPageBytes {
-				return records, records[len(records)-1].GetName()
+		switch {
+		case !ok:
+			if skipped++; p.mayBeEmpty && skipped == maxSkipped {
+				return records, name, nil
 			}
-			bytes += proto.Size(record)
+		case p.limit > 0 && (len(records) == int(p.limit) || bytes >= listPageBytes):
+			return records, records[len(records)-1].GetName(), nil
+		case p.mayBeRefused && bytes > maxUnpagedBytes:
+			return nil, "", errUnpaged
+		default:
+			records, bytes = append(records, record), bytes+proto.Size(record)
 		}
-		records = append(records, record)
 	}
-	return records, ""
+	return records, "", nil
 }
 
 // sortedAfter yields some names as namesAfter does.
@@ -52,13 +72,14 @@ func sortedAfter(names iter.Seq[string], after string) iter.Seq[string] {
 
 // Accounts returns a page of those that are not deleted.
 func (m *Machine) Accounts(r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
-	return read(m, func() (*pb.ListAccountsResponse, error) {
-		reply := &pb.ListAccountsResponse{}
-		reply.Accounts, reply.Next = page(namesAfter(&m.catalog.accountNames, r.After), r.Limit, func(name string) (*pb.Account, bool) {
+	return read(m, func() (reply *pb.ListAccountsResponse, err error) {
+		p := paging{limit: r.Limit, mayBeRefused: m.format >= version.V9}
+		reply = &pb.ListAccountsResponse{}
+		reply.Accounts, reply.Next, err = page(namesAfter(&m.catalog.accountNames, r.After), p, func(name string) (*pb.Account, bool) {
 			a := m.catalog.accounts[name]
 			return a.Account, !a.Deleted
 		})
-		return reply, nil
+		return reply, err
 	})
 }
 
@@ -87,14 +108,18 @@ func (m *Machine) channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest, ch
 		reply := &pb.ListChannelsResponse{
 			Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: slices.DeleteFunc(m.membership.listedIngests(), (*pb.Ingest).GetDraining),
 		}
-		channels, reply.Next = page(choose(names), r.Limit, func(name string) (*pb.Channel, bool) {
+		p := paging{limit: r.Limit, mayBeEmpty: r.OnlySuspended, mayBeRefused: m.format >= version.V9}
+		channels, reply.Next, err = page(choose(names), p, func(name string) (*pb.Channel, bool) {
 			c := m.catalog.channels[name]
+			if c == nil || r.OnlySuspended && !c.Suspended && !m.catalog.accounts[c.Account].Suspended {
+				return nil, false
+			}
 			return c, names.Contains(name) && (!c.Deleted || r.Usage)
 		})
 		for _, c := range channels {
 			activities = append(activities, &pb.Activity{AccountSuspended: m.catalog.accounts[c.Account].Suspended})
 		}
-		return reply, nil
+		return reply, err
 	})
 	if err == nil {
 		reply.Channels, reply.Activities = channels, activities

@@ -65,7 +65,7 @@ func (m *Machine) Payouts(r *pb.ListPayoutsRequest) (*pb.ListPayoutsResponse, er
 func (m *Machine) Operators(r *pb.ListOperatorsRequest) (*pb.ListOperatorsResponse, error) {
 	return read(m, func() (*pb.ListOperatorsResponse, error) {
 		reply := &pb.ListOperatorsResponse{}
-		reply.Operators, reply.Next = page(sortedAfter(maps.Keys(m.funds.operators), r.After), r.Limit, func(name string) (*pb.Operator, bool) {
+		reply.Operators, reply.Next, _ = page(sortedAfter(maps.Keys(m.funds.operators), r.After), paging{limit: r.Limit}, func(name string) (*pb.Operator, bool) {
 			return m.funds.operators[name].Operator, true
 		})
 		for _, o := range reply.Operators {

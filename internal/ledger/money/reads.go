@@ -191,6 +191,13 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 	return reply, nil
 }
 
+// Outlines replaces channels' records with what staff's summary needs of them.
+func Outlines(channels []*pb.Channel) {
+	for i, c := range channels {
+		channels[i] = outlineOf(c)
+	}
+}
+
 func byName(a, b *pb.Channel) int { return cmp.Compare(a.Name, b.Name) }
 
 func keys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
