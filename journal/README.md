@@ -196,6 +196,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 - [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)
 - [Usage is sampled every 5 s, and the branches of a history add up](decisions/ledger/usage-across-restores.md)
+- [What still needs the money group, and why](decisions/ledger/what-still-needs-the-money-group.md)
 - [Where the ledger and its restores fall short of the brief, and why that stays](decisions/ledger/what-the-ledger-cannot-promise.md)
 
 ### Measurements
@@ -216,6 +217,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [The outside check of this release](decisions/measurements/last-outside-check.md)
 - [Every late gap in six runs under faults, traced](decisions/measurements/late-gaps-traced.md)
+- [One story with each hand-over, on real processes](decisions/measurements/one-story-with-each-hand-over.md)
 - [The outside check of version 8](decisions/measurements/outside-check-of-version-8.md)
 - [An outside check of version 9](decisions/measurements/outside-check-of-version-9.md)
 - [Outside tests on the way to version 9](decisions/measurements/outside-tests-of-version-9.md)
@@ -225,6 +227,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The figures of the first streaming release](decisions/measurements/streaming-figures.md) *(replaced)*
 - [Three versions in turn, and the runs behind the manual's figures](decisions/measurements/three-versions.md)
 - [Real video and half of Kestrel, beside the last release and the first version](decisions/measurements/video-and-half-kestrel-of-version-9.md)
+- [What staff's commands cost playlists, with 100,000 channels](decisions/measurements/what-staff-cost-playlists.md)
 - [Where the time goes at full size](decisions/measurements/where-the-time-goes.md)
 - [The figures of the whole-segment design](decisions/measurements/whole-segment-figures.md) *(replaced)*
 

@@ -58,6 +58,8 @@
 | Channels that have a sender, in a gateway's copy | Four for each MB of `memory_mb`, at up to 80 KB each. Each needs its key shown every 20 s | They are never dropped |
 | Channels that one `Sync` names by imported keys | 16,384 records | Only staff import keys |
 
+The first two [have been bounded since](../measurements/what-staff-cost-playlists.md#two-bounds-that-were-missing).
+
 ## Fuzzing
 
 | Target | Runs | Found |
