@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
@@ -88,4 +90,29 @@ func TestFFmpegTakesSoundThatBeginsMidway(t *testing.T) {
 	tracks, err := exec.Command("ffprobe", "-v", "error", "-show_entries", "stream=codec_type", saved).Output()
 	require.NoError(t, err)
 	require.Contains(t, string(tracks), "audio", "ffmpeg missed the sound")
+}
+
+// One viewer is stopped at about one gap in seven. So there are eight, on links of different delays, and up to eight gaps.
+func TestShakaCrossesGapsOnALadder(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "Shaka's video failed") {
+		return
+	}
+	n := startNetwork(t, usualWindowSpec)
+	ladder, players := n.createChannel("ladder"), openStockPlayers(t)
+	playFilm(t, 0, 170, "-f", "flv", ladder.RTMPURL)
+	awaitSegments(t, ladder, 3)
+	players.eval(fmt.Sprintf("watchWithShakas(%q, [30, 100, 100, 200, 300, 300, 450, 600])", ladder.PlaylistURL))
+	makers := slices.Concat(n.Workers, n.Referees)
+	for range 8 {
+		time.Sleep(9 * time.Second)
+		require.Equal(t, "0", players.eval("shakaFailures"), "Shaka's video failed")
+		for _, w := range makers {
+			w.Pause()
+		}
+		awaitPlaylist(t, ladder.PlaylistURL, "240p", "a gap", func(m *m3u8.Media) bool { return m.Segments[len(m.Segments)-1].Gap })
+		for _, w := range makers {
+			w.Resume()
+		}
+	}
 }

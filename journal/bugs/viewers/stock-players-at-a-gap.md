@@ -28,4 +28,6 @@ Rungs of different sizes did not prevent it. No cure in the playlist is known, a
 
 ## The test
 
-Shaka and Chromium now cross the gap on a channel with one rendition. hls.js and video.js keep the whole ladder. So no test has Shaka cross a gap on a ladder, since none could pass or fail every time.
+Shaka and Chromium now cross the gap on a channel with one rendition. hls.js and video.js keep the whole ladder. 
+`TestShakaCrossesGapsOnALadder` has the whole ladder, and is marked. Delaying Shaka's segments by 30 to 600 ms makes the fault common: 5 of 36 crossings, with no freezes. So eight players and eight gaps all but always show it.
+Setting `streaming.maxDisabledTime` to 0, so that Shaka tries no other rendition, did not help: 9 of 54 crossings left it paused.
