@@ -186,7 +186,7 @@ func (c channelDelete) Run(ctx context.Context, w io.Writer) error {
 }
 
 type channelList struct {
-	State string `help:"Only those that are idle, live or suspended." enum:",idle,live,suspended" default:"" placeholder:"STATE"`
+	State string `help:"Only those that are idle, live, suspended or unknown." enum:",idle,live,suspended,unknown" default:"" placeholder:"STATE"`
 	Sort  string `help:"By name, or by viewers with the most watched first." enum:"name,viewers" default:"name" placeholder:"ORDER"`
 	Paged
 	Owned

@@ -80,7 +80,7 @@ type newChannel struct {
 
 type channelQuery struct {
 	Account string `query:"account" maxLength:"64"`
-	State   string `query:"state" enum:"idle,live,suspended" doc:"Only the channels in this state."`
+	State   string `query:"state" enum:"idle,live,suspended,unknown" doc:"Only the channels in this state."`
 	Sort    string `query:"sort" enum:"name,viewers" default:"name" doc:"By viewers, the most watched come first. One whose count changes between two pages may be missed, or be on both."`
 	After   string `query:"after" maxLength:"80" doc:"The next of the page before."`
 	Limit   uint32 `query:"limit" default:"100" minimum:"1" maximum:"1000"`

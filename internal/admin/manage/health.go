@@ -17,7 +17,7 @@ const askTimeout = 2 * time.Second
 // Health is what the gateways say of a channel.
 type Health struct {
 	Channel   string            `json:"channel"`
-	State     string            `json:"state" enum:"idle,live,suspended"`
+	State     string            `json:"state" enum:"idle,live,suspended,unknown"`
 	Broadcast uint64            `json:"broadcast"`
 	Gateway   string            `json:"gateway,omitempty" doc:"The one that had its newest segment."`
 	Feed      *vitals.Feed      `json:"feed,omitempty" doc:"Its last minute at that gateway. Absent if no segment came."`

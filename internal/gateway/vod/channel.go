@@ -3,6 +3,7 @@ package vod
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
@@ -23,7 +24,12 @@ type Registry interface {
 	Refresh(ctx context.Context)
 	Channel(name string) *registry.Channel
 	Suspended(name string) bool
+	SuspendedInCell(name string) bool
+	ReadAt() time.Time
 }
+
+// mayLackNews reports whether the copy is on the cell's lease. That vouches for what was taken away, but not for a resumption or a new recording.
+func mayLackNews(ledger Registry) bool { return time.Since(ledger.ReadAt()) >= registry.MaxAge }
 
 // servedChannel refuses a channel that is deleted, or suspended unless a moderator asks. It waits for a fresh copy of the ledger,
 // because a gateway that is cut off must not go on serving what has been taken down.
@@ -39,10 +45,12 @@ func servedChannel(ctx context.Context, ledger Registry, subject viewers.Subject
 	switch {
 	case channel == nil:
 		return nil, errNotFound
-	case ledger.Suspended(name) && !subject.ForReview:
-		return nil, errSuspended
+	case !ledger.Suspended(name) || subject.ForReview:
+		return channel, nil
+	case mayLackNews(ledger) && !ledger.SuspendedInCell(name):
+		return nil, errNoLedger
 	}
-	return channel, nil
+	return nil, errSuspended
 }
 
 // recordingOf names the subject's recording, if it has one, to the recorders. It also refuses a channel that has no recordings.
@@ -51,7 +59,7 @@ func recordingOf(ctx context.Context, ledger Registry, subject viewers.Subject) 
 	if err != nil {
 		return library.Recording{}, err
 	}
-	if !money.WasEverRecorded(channel.Settings) {
+	if !money.WasEverRecorded(channel.Settings) && !mayLackNews(ledger) {
 		return library.Recording{}, errNotFound
 	}
 	inStore := recording.Channel{Account: channel.Account, Name: subject.Channel, CreationID: channel.CreationID}

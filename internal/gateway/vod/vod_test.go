@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,12 +22,21 @@ import (
 
 var news = recordingtest.News
 
-type fakeRegistry struct{ suspended, stale atomic.Bool }
+type fakeRegistry struct{ suspended, suspendedInCell, stale, onCellsLease, neverRecorded atomic.Bool }
 
 func (*fakeRegistry) MayExist(_ context.Context, name string) bool { return name == news.Name }
 func (*fakeRegistry) Want(string) func()                           { return func() {} }
 func (f *fakeRegistry) Knows(string) bool                          { return !f.stale.Load() }
 func (f *fakeRegistry) Suspended(string) bool                      { return f.suspended.Load() }
+
+func (f *fakeRegistry) SuspendedInCell(string) bool { return f.suspendedInCell.Load() }
+
+func (f *fakeRegistry) ReadAt() time.Time {
+	if f.onCellsLease.Load() {
+		return time.Time{}
+	}
+	return time.Now()
+}
 
 // Refresh learns of a suspension.
 func (f *fakeRegistry) Refresh(context.Context) {
@@ -34,7 +44,10 @@ func (f *fakeRegistry) Refresh(context.Context) {
 	f.stale.Store(false)
 }
 
-func (*fakeRegistry) Channel(string) *registry.Channel {
+func (f *fakeRegistry) Channel(string) *registry.Channel {
+	if f.neverRecorded.Load() {
+		return &registry.Channel{Account: news.Account, CreationID: news.CreationID}
+	}
 	return &registry.Channel{Account: news.Account, CreationID: news.CreationID, Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true), SinceUnixMs: 1}}}
 }
 
@@ -84,6 +97,21 @@ func (g gateway) text(status int, path string) string {
 	g.Helper()
 	text, _ := g.get(status, path) //nolint:bodyclose // It is closed.
 	return text
+}
+
+func TestACopyThatMayLackAResumptionOrANewRecordingCallsNeitherMissing(t *testing.T) {
+	store := recordingtest.NewStore(t)
+	g := startGateway(t, recorderOf(t, store, store))
+	playlist := recordingtest.Begin(t, store, news, 1).Write("ss").Manifest.ID + "/index.m3u8"
+	g.registry.neverRecorded.Store(true)
+	g.text(404, playlist)
+	g.registry.onCellsLease.Store(true)
+	g.text(200, playlist)
+
+	g.registry.suspended.Store(true)
+	g.text(503, playlist)
+	g.registry.suspendedInCell.Store(true)
+	g.text(404, playlist)
 }
 
 func TestAPlaylistIsAnEventUntilItsRecordingIsReady(t *testing.T) {

@@ -16,3 +16,15 @@
 **Cost.** Without the money group, a 404 waits for one read of the cell. With the cell out too, a network of several cells answers 503 in its place.
 
 **Tests.** `TestOnlyTheCellCanSayThatAChannelHasNotLeftAnOldCopysCell` and `TestOnlyTheLedgersWordRulesOutAnotherCell`, which used to assert the wrong answer.
+
+## Other answers that took an old copy's no for the ledger's
+
+The cell's lease vouches that nothing has been taken away. It says nothing of what has been given since. I found these by reading each 404 of a gateway.
+
+| A gateway without the money group had missed | It said | Now |
+|---|---|---|
+| That recording was turned on | 404 for the channel's recordings | It asks the recorders |
+| That a suspension was lifted | 404 for its recordings and thumbnail | 503, unless the cell itself holds the suspension |
+
+`TestACopyThatMayLackAResumptionOrANewRecordingCallsNeitherMissing` shows both.
+A list of live channels also left out those of a silent cell, and no filter could find them. `state=unknown` now does, and the OpenAPI file allows that state in a channel's health, which already gave it.
