@@ -22,3 +22,7 @@ The leader also had two faults:
 
 - It gave a lease that a successor had released back to the earlier holder, with that one's old position. A limit of 12 s on a segment's age had hidden that, and the limit is gone.
 - A leader that woke from a pause found every lease run out by its own clock, before its new epoch could protect them. An outside test saw 3 of 8 restreams move for that. A lease now also has to run out by the group's clock, which stands still in a pause.
+
+## On real processes
+
+Four restreams went to services that refuse a second encoder, in one run. All ledger nodes were frozen for 4 s, each was killed in turn, and all were frozen for 10 s. Each restream kept its connection, had exactly the pictures that viewers got, and made no event. One holder was then cut off: its successor was refused once, began at the keyframe before the last segment, and made no event either.

@@ -45,3 +45,5 @@ The first run found two more faults:
 
 - **MediaMTX by SRT lost 10 s after the still.** Its demultiplexer holds a picture of unstated size until the next begins, and then dates it by that arrival. Its recorder took that for drift. It is also why it never kept a stream's last picture. Pictures now state their size. One of over 64 KiB cannot, and is still held.
 - **ffmpeg found a track of subtitles** in the `onMetaData` that was sent again at a slate. That is now sent once.
+
+HEVC, open GOPs and video with no sound, each across a wrap, then reached MediaMTX by both protocols with all 420 pictures decoding as the encoder's own.
