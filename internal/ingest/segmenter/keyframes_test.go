@@ -95,6 +95,7 @@ func TestSegmentsFollowAKeyframeThatComesAFrameEarly(t *testing.T) {
 
 // A browser is asked for a keyframe every 2 s, which comes a frame sooner or later. It makes others at a change of scene, here every 4 s or so.
 func TestSegmentsFollowKeyframesThatAreAskedForAmongOthers(t *testing.T) {
+	t.Parallel()
 	for _, scene := range []int{121, 97, 200} {
 		var inputs []input
 		random, asked, sounds := rand.New(rand.NewPCG(1, 2)), 0, 0

@@ -48,6 +48,7 @@ func (b *browser) runaway(video bool) time.Duration {
 }
 
 func TestSoundIsInSyncFromTheEndOfAMute(t *testing.T) {
+	t.Parallel()
 	for _, mute := range []time.Duration{100 * time.Millisecond, 700 * time.Millisecond, 1600 * time.Millisecond, 30 * time.Second} {
 		for _, reportsAreWrong := range []bool{false, true} {
 			b := &browser{t: t, delay: 30 * time.Millisecond}
@@ -63,6 +64,7 @@ func TestSoundIsInSyncFromTheEndOfAMute(t *testing.T) {
 }
 
 func TestAMuteTooShortToSeeIsMendedByTheReports(t *testing.T) {
+	t.Parallel()
 	b := &browser{t: t}
 	b.muted = func() bool { return b.during(5*time.Second, 60*time.Millisecond) }
 	b.send(10)
@@ -70,6 +72,7 @@ func TestAMuteTooShortToSeeIsMendedByTheReports(t *testing.T) {
 }
 
 func TestTracksThatBeginInABurstAreInSyncFromTheStart(t *testing.T) {
+	t.Parallel()
 	b := &browser{t: t}
 	// The first picture is that of second 2, and all until 2.4 s comes at once.
 	b.loses = func(video bool) bool {
@@ -83,6 +86,7 @@ func TestTracksThatBeginInABurstAreInSyncFromTheStart(t *testing.T) {
 }
 
 func TestATrackThatAlwaysComesLateIsPlacedByTwoReports(t *testing.T) {
+	t.Parallel()
 	for _, lateVideo := range []bool{false, true} {
 		b := &browser{t: t}
 		b.heldUp = func(video bool) time.Duration { return onlyIf(video == lateVideo, 1300*time.Millisecond) }
@@ -93,6 +97,7 @@ func TestATrackThatAlwaysComesLateIsPlacedByTwoReports(t *testing.T) {
 }
 
 func TestNeitherTheLinkNorAWrongReportMovesTheSound(t *testing.T) {
+	t.Parallel()
 	for name, set := range map[string]func(b *browser){
 		"the link stalls": func(b *browser) {
 			b.heldUp = func(bool) time.Duration { return onlyIf(b.during(5*time.Second, 2*time.Second), 7*time.Second-b.now) }
@@ -132,6 +137,7 @@ func TestNeitherTheLinkNorAWrongReportMovesTheSound(t *testing.T) {
 }
 
 func TestSoundThatIsOftenHeldUpAloneDoesNotDriftAway(t *testing.T) {
+	t.Parallel()
 	b, random := &browser{t: t}, rand.New(rand.NewPCG(1, 2))
 	var until time.Duration
 	b.reportOff = b.runaway
@@ -148,6 +154,7 @@ func TestSoundThatIsOftenHeldUpAloneDoesNotDriftAway(t *testing.T) {
 
 // Each track is read by a goroutine of its own, so after a pause of the process one's backlog can come before the other's.
 func TestABacklogIsPassedOnInTheOrderOfItsTimes(t *testing.T) {
+	t.Parallel()
 	for _, videoFirst := range []bool{false, true} {
 		b := &browser{t: t}
 		b.heldUp = func(video bool) time.Duration {
