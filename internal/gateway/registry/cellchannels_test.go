@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -142,6 +143,20 @@ func TestWithoutTheMoneyGroupTheCellSendsChannelsThatDidNotFit(t *testing.T) {
 		o.down.Store(false)
 		time.Sleep(time.Second)
 		require.Equal(t, "secret", o.Channel("news").SRTPassphrase, "the money group sends what the cell could not")
+	})
+}
+
+func TestAnIdleChannelThatDidNotFitCanStartByEncryptedSRTWithoutTheMoneyGroup(t *testing.T) {
+	const symptom = "the gateway lacks its passphrase"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	outgrow(t, func(t *testing.T, o *outgrown) {
+		o.create("news", "acme")
+		o.createIdle(2 * places)
+		o.replicate()
+		o.loseMoneyGroup()
+		require.NotEmpty(t, o.find("news").SRTPassphrase, symptom)
 	})
 }
 

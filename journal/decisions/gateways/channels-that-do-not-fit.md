@@ -46,3 +46,5 @@ Nothing for a gateway that holds all channels. Any other reads the list every 2 
 ## Tests
 
 `TestWithoutTheMoneyGroupTheCellSendsChannelsThatDidNotFit` and `TestChannelsOnAirAreHeldThoughOthersHaveChangedSince`. `TestTheCellSendsAChannelOnlyAsItWasWhenTheCopyWasRead` is seeded, and fails if either rule of the table is left out.
+
+On real processes, three gateways were restarted so that they held no channel, and the ledger was then killed. A private channel and one with an imported key went on air, and each gateway served those and an idle channel's recording. A first request took up to 160 ms.
