@@ -1,28 +1,22 @@
 package pipeline
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
-	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file adds a segment's timed metadata and ad breaks to what its workers have made. The last part gets the same bytes as the whole.
-
-// passOnEvery spaces the tries of passOnCues, for which no viewer waits.
-const passOnEvery = 500 * time.Millisecond
 
 // sealedCues are those of a listing, and what its Decide says of them.
 type sealedCues struct {
@@ -108,21 +102,34 @@ func cuesOfGap(source *fleet.Source, lastMark uint64) (told playlink.OfferedCues
 	return told, len(told.UnlistedItems) > 0 || slices.ContainsFunc(told.Marks, func(m proof.BreakMark) bool { return m.SentMs > -proof.MaxDurationMs })
 }
 
-// passOnCues is for a segment that is a gap, or is overdue. It does not wait.
-func (p *Pipeline) passOnCues(t *transcoding) {
-	told, needed := cuesOfGap(t.source, t.claim.DueCues().LastMark)
+// passOnCues is for a source that is a gap, or that may become one while the ledger is out. It does not wait.
+func (p *Pipeline) passOnCues(source *fleet.Source, lastMark uint64) {
+	told, needed := cuesOfGap(source, lastMark)
 	if !needed {
 		return
 	}
-	go func(claim *playlink.Claim) {
-		ctx, cancel := context.WithTimeout(context.Background(), tellFor)
-		defer cancel()
-		for {
-			if _, err := claim.Decide(ctx, playlink.Offer{Cues: told}); !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(ctx, passOnEvery) {
-				return
-			}
-		}
-	}(t.claim)
+	statement, key := source.Source, submissionKey{channel: source.Source.Channel, broadcast: source.Source.Broadcast, position: source.Source.Position}
+	if _, again := p.passingOn.LoadOrStore(key, nil); !again {
+		go func() {
+			defer p.passingOn.Delete(key)
+			p.Playlists.PassOnCues(&statement, told)
+		}()
+	}
+}
+
+// passOnRefused is passOnCues for a segment that this gateway was unavailable for. An uploader is told so, and may send its file again for another position.
+func (p *Pipeline) passOnRefused(in *ingest.Segment) {
+	end, h := in.Stream.Snapshot(), &in.Header
+	if end.Trailer == nil || cues.Find(proof.CuesOfSource(end.Data), proof.Metadata) == nil || in.UploadPart() != nil {
+		return
+	}
+	channel, err := p.channel(h.Channel, in.Delegated)
+	if _, again := p.passingOn.Load(submissionKey{channel: h.Channel, broadcast: h.Broadcast, position: h.Position}); again || err != nil {
+		return
+	}
+	if source, err := p.checkSource(channel, in, end, new(reading)); err == nil {
+		p.passOnCues(source, 0)
+	}
 }
 
 // addCues takes the renditions of a source, or of one of its parts. Only the whole and the last part get cues, and all may get their track.

@@ -375,7 +375,8 @@ func (s *cueStory) decide(f *storyFlight) {
 			s.mayLack[string(c.Data)] = true // It is lost with its video.
 		}
 		return
-	} else if f.fate == becomesGap {
+	}
+	if f.fate == becomesGap {
 		told, needed := cuesOfGap(source, f.due.LastMark)
 		for range 2 {
 			require.True(s, !needed || offer(playview.Listing{}, told).Entry.Gap())

@@ -53,6 +53,8 @@ type Pipeline struct {
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
+	// passingOn has the submissionKey of each source whose cues wait to hear whether it is a gap.
+	passingOn sync.Map
 	// waiting counts the segments that wait for their turn.
 	waiting atomic.Int64
 	// openTasks counts the bills that wait for their positions to show, and the withdrawals that the ledger has yet to take.

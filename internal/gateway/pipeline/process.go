@@ -37,7 +37,9 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
-	p.reportRefused(ctx, in, err)
+	if p.reportRefused(ctx, in, err); errors.Is(err, ingest.ErrUnavailable) {
+		p.passOnRefused(in)
+	}
 	if err != nil && in.Pinned && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
 	}
@@ -69,7 +71,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (_ ingest.
 	stopWatch()
 	if p.ReportOverdue(in); decided != nil {
 		if decided.Gap() {
-			p.passOnCues(t)
+			p.passOnCues(t.source, 0)
 		}
 		return p.alreadyDecided(t, decided), nil
 	}
@@ -104,8 +106,8 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (_ ingest.
 	}
 	entry, renditions, err := p.list(ctx, t, renditions)
 	p.billDecided(t, &entry, err)
-	if err == nil && entry.Gap() || errors.Is(err, ingest.ErrUnavailable) && time.Since(t.source.Ingested) >= deadlines.Gap {
-		p.passOnCues(t)
+	if err == nil && entry.Gap() {
+		p.passOnCues(t.source, t.claim.DueCues().LastMark)
 	}
 	if err != nil {
 		return ingest.Result{}, err

@@ -26,6 +26,8 @@ type cueQueue struct {
 	v8Marks v8MarkQueue
 	// newest is the timestamp of the last frame, as its encoder sent it.
 	newest mpegts.Time
+	// offset is what repair has added to the encoder's timestamps, in the segment that is being made. Cues have not been through that.
+	offset ticks
 }
 
 // AddCue takes a tag of ID3 or a section of SCTE-35. Its error says why that is dropped, and never stops the stream.
@@ -80,12 +82,12 @@ func (s *Segmenter) appendCues(source []byte, p plan, lastsMs uint32) []byte {
 	} else if len(s.audio.frames) > 0 {
 		first = s.audio.frames[0].pts
 	}
-	stamp, lasts := (first - s.offset).Stamp(), max(s.start+ticks(lastsMs)*ms-first, 1)
+	stamp, lasts := (first - q.offset).Stamp(), max(s.start+ticks(lastsMs)*ms-first, 1)
 	taken := append(q.v8Marks.take(stamp, lasts), q.takeItems(stamp, lasts)...)
 	for ; len(taken) > proof.MaxSourceCues; taken = taken[:len(taken)-1] {
 		s.dropCue(errTooManyCues)
 	}
-	return proof.AppendCues(source, q.marks.cut((s.start-s.offset).Stamp(), lastsMs), taken)
+	return proof.AppendCues(source, q.marks.cut((s.start-q.offset).Stamp(), lastsMs), taken)
 }
 
 func (s *Segmenter) dropCue(cause error) {

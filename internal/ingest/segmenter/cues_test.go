@@ -88,3 +88,13 @@ func TestEverySourceRepeatsTheLastMarksOfAFilmThatLoops(t *testing.T) {
 	}
 	require.Equal(t, [][]string{{"2"}, {"0"}, {"-2"}, {"-4", "2"}, {"-6", "0"}, {"-8", "-2"}}, sources)
 }
+
+// Timestamps move on a little after a wrap, so they are no longer the encoder's.
+func TestACueKeepsItsFrameAfterAWrap(t *testing.T) {
+	found := cutWithCues(t, 1<<33-1900*mpegts.TicksPerMs, func(s *segmenter.Segmenter, ms int, now mpegts.Time) {
+		if ms == 6400 {
+			require.NoError(t, s.AddCue(mpegts.ID3, mpegts.Frame{PTS: now, Data: cues.TextTag("", "goal")}))
+		}
+	})
+	require.Equal(t, []string{"1 at 384 ms of 3"}, found)
+}

@@ -79,6 +79,7 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		s.clock, s.offset = in.Clock, in.Offset
 		s.broken = s.broken || s.tracks != tracks{}
 	}
+	s.cues.offset = in.Offset
 	return s.keepFrame(&in, f)
 }
 
@@ -292,6 +293,9 @@ func (s *Segmenter) placeAudio(f audioFrame) error {
 	}
 	if len(a.frames) == maxAudioFrames {
 		return errStuck
+	}
+	if !s.videoFlows() {
+		s.cues.offset = f.Offset
 	}
 	a.frames, a.begun, a.next, a.alone = append(a.frames, f), true, f.pts+f.duration, a.alone+f.duration
 	return s.putOffOverdue()

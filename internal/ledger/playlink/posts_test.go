@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -55,5 +56,34 @@ func TestASecondTryIsNotJudgedWhileTheFirstIsOnItsWay(t *testing.T) {
 		require.Equal(t, playview.ErrOffAir, server.Post(t.Context(), "c", newPost(2)))
 		done()
 		require.Equal(t, playview.ErrOffAir, server.Post(t.Context(), "c", newPost(1)))
+	})
+}
+
+func TestOnlyAGapPassesOnTheItemsThatAnOutageHasHeldUp(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		c.activeVersion = version.V9
+		c.hosts[0].kill()
+		c.hosts[0].start()
+		g := c.gateway("g")
+		b := g.start("c", 1)
+		require.True(t, g.list(source("c", b.Number, 0), time.Now()))
+		g.freeze(true, c.hosts...)
+		var passing sync.WaitGroup
+		for _, p := range []proof.Position{2, 1, 0} {
+			passing.Go(func() {
+				g.PassOnCues(source("c", b.Number, p), OfferedCues{UnlistedItems: []*pb.Post{newPost(int(p))}})
+			})
+		}
+		time.Sleep(8 * time.Second)
+		g.freeze(false, c.hosts...)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, "0", g.playlist(nil), "it decides no position")
+		require.False(t, g.list(source("c", b.Number, 2), time.Now().Add(-7*time.Second)))
+		passing.Wait()
+		claim := g.whole(g.ctx(), source("c", b.Number, 3), time.Now())
+		_, err := claim.Take(g.ctx())
+		require.NoError(t, err)
+		require.Equal(t, []uint64{newPost(1).Id, newPost(2).Id}, claim.DueCues().ItemIDs)
 	})
 }

@@ -132,7 +132,7 @@ func (ch *channel) firstUntaken() proof.Position {
 
 func (s *slot) taken() bool { return s != nil && (s.opened() || s.holder != 0) }
 
-// takeSourceItems has those that a position was decided without wait for a later one.
+// takeSourceItems has those that a position was decided without wait for a later one. After an outage, gaps bring theirs in any order.
 func (q *cueQueue) takeSourceItems(now playview.Time, position proof.Position, items []*pb.Post) {
 	count, bytes := 0, 0
 	for _, p := range q.posts {
@@ -140,10 +140,14 @@ func (q *cueQueue) takeSourceItems(now playview.Time, position proof.Position, i
 			count, bytes = count+1, bytes+len(p.cue.Data)
 		}
 	}
+	at := slices.IndexFunc(q.posts, func(p post) bool { return p.fromSource && p.waits() && p.carrier > position+2 })
+	if at < 0 {
+		at = len(q.posts)
+	}
 	for _, item := range items {
 		if !q.has(item.Id) && count < maxSourceItems && bytes < maxSourceItemBytes {
-			q.posts = append(q.posts, post{item.Id, now, playview.CueOf(item.Cue), position + 2, true})
-			count, bytes = count+1, bytes+len(item.Cue.Data)
+			q.posts = slices.Insert(q.posts, at, post{item.Id, now, playview.CueOf(item.Cue), position + 2, true})
+			at, count, bytes = at+1, count+1, bytes+len(item.Cue.Data)
 		}
 	}
 }
