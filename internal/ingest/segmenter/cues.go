@@ -1,6 +1,7 @@
 package segmenter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,23 +34,37 @@ type cueQueue struct {
 // AddCue takes a tag of ID3 or a section of SCTE-35. Its error says why that is dropped, and never stops the stream.
 func (s *Segmenter) AddCue(codec mpegts.Codec, frame mpegts.Frame) error {
 	q := &s.cues
-	c, err := cues.Read(codec, frame)
+	if codec == mpegts.SCTE35 {
+		return q.addSection(frame.Data)
+	}
+	c, err := cues.ReadTag(frame)
+	if err != nil {
+		return err
+	} else if len(q.items) == maxWaitingCues {
+		return errTooManyCues
+	}
+	q.items = append(q.items, q.timed(c))
+	return nil
+}
+
+func (q *cueQueue) addSection(section []byte) error {
+	marks, err := cues.ReadMarks(section)
+	if errors.Is(err, cues.ErrIgnored) {
+		return nil
+	}
+	for _, c := range marks {
+		q.v8Marks.add(q.timed(c))
+		err = cmp.Or(err, q.marks.add(q.timed(c), q.newest))
+	}
+	return err
+}
+
+// timed gives a cue that has no time that of the last frame.
+func (q *cueQueue) timed(c cues.Timed) cues.Timed {
 	if c.Immediate || c.Cancels {
 		c.At = q.newest
 	}
-	switch {
-	case errors.Is(err, cues.ErrIgnored):
-		return nil
-	case err != nil:
-		return err
-	case c.Kind != proof.Metadata:
-		q.v8Marks.add(c)
-		return q.marks.add(c, q.newest)
-	case len(q.items) == maxWaitingCues:
-		return errTooManyCues
-	}
-	q.items = append(q.items, c)
-	return nil
+	return c
 }
 
 // takeItems returns those of a segment whose first frame has that timestamp.

@@ -98,3 +98,13 @@ func TestACueKeepsItsFrameAfterAWrap(t *testing.T) {
 	})
 	require.Equal(t, []string{"1 at 384 ms of 3"}, found)
 }
+
+func TestALongBreaksStartKeepsItsTimeWhenItIsSentAgain(t *testing.T) {
+	var marks []proof.BreakMark
+	s := segmenter.New(func(c segmenter.Chunk) error { marks = proof.MarksOfSource(c.Data); return nil })
+	now := mpegts.Time(200_000 * mpegts.TicksPerMs)
+	require.NoError(t, s.Add(mpegts.AAC, mpegts.Frame{PTS: now, DTS: now, Data: aac.SilenceLike([]byte{0xff, 0xf1, 0x60, 0x40})}))
+	require.NoError(t, s.AddCue(mpegts.SCTE35, mpegts.Frame{Data: samples.Splice{Event: 1, At: new(now.Add(-125_000 * mpegts.TicksPerMs)), Ms: 128_000}.Section()}))
+	require.NoError(t, s.End())
+	require.EqualValues(t, -125_000, marks[0].AtMs)
+}

@@ -72,10 +72,12 @@ func (l *markLog) cut(first mpegts.Time, lastsMs uint32) (marks []proof.BreakMar
 		m := &l.logged[i]
 		if !m.past {
 			after, lead := ticks(m.at.Sub(first)), ticks(m.at.Sub(m.sent))
-			if apart(lead, 0) >= maxCueLead {
+			// A start may be sent again, with its first time, for as long as its break lasts.
+			onAnotherClock := func(ahead ticks) bool { return ahead >= maxCueLead || -ahead >= maxCueLead+ticks(m.PlannedMs)*ms }
+			if onAnotherClock(lead) {
 				after, lead = ticks(m.sent.Sub(first)), 0
 			}
-			if apart(after, 0) >= maxCueLead {
+			if onAnotherClock(after) {
 				after = 0
 			}
 			m.AtMs, m.SentMs, m.past = int64(after/ms), int64((after-lead)/ms), after < ticks(lastsMs)*ms/2

@@ -110,7 +110,11 @@ func (ch *channel) hearMarks(seg *segment, marks []*pb.Mark) {
 	for p := seg.Position; p < ch.shown.next(); p++ {
 		known = append(known, adbreaks.Segment{Position: p, DurationMs: ch.shown.listed()[p-ch.shown.First].durationMs})
 	}
-	ch.timeline().Hear(pbconv.Slice(marks, playview.MarkOf), seg.Broadcast, seg.Position, known)
+	from := adbreaks.Source{Broadcast: seg.Broadcast, Position: seg.Position}
+	if seg.Broadcast == ch.broadcast.Number && ch.arbiter.newest.Reason.fromStandby() {
+		from.StandbyFrom = ch.broadcast.Next
+	}
+	ch.timeline().Hear(pbconv.Slice(marks, playview.MarkOf), from, known)
 }
 
 // settleItems follows a Decide that has listed its position, or has found it a gap.

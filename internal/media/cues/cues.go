@@ -32,11 +32,8 @@ type Splice struct {
 // ErrIgnored is for a message that is sound, and has nothing for viewers, such as a heartbeat.
 var ErrIgnored = errors.New("it marks no ad break")
 
-// Read takes what an mpegts.Reader has found. Its errors name what was wrong, for the channel's health.
-func Read(codec mpegts.Codec, f mpegts.Frame) (Timed, error) {
-	if codec == mpegts.SCTE35 {
-		return readSCTE35(f.Data)
-	}
+// ReadTag takes one of ID3 that an mpegts.Reader has found. Its errors name what was wrong, for the channel's health.
+func ReadTag(f mpegts.Frame) (Timed, error) {
 	switch size := mpegts.ID3Size(f.Data); {
 	case size == 0:
 		return Timed{}, errors.New("timed metadata that is not ID3, such as KLV")

@@ -3,6 +3,7 @@ package cues_test
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +23,11 @@ var (
 )
 
 func readSection(section []byte) (cues.Timed, error) {
-	return cues.Read(mpegts.SCTE35, mpegts.Frame{Data: section})
+	marks, err := cues.ReadMarks(section)
+	if err != nil {
+		return cues.Timed{}, err
+	}
+	return marks[len(marks)-1], nil
 }
 
 func TestTheMarksOfBreaksAreRead(t *testing.T) {
@@ -70,8 +76,8 @@ func TestTagsComeBackFromASegmentThatTheyWereAppendedTo(t *testing.T) {
 	for size := range 400 {
 		sent = append(sent, mpegts.Frame{PTS: mpegts.Time(size), Data: cues.TextTag("", string(bytes.Repeat([]byte("a"), size)))})
 	}
-	r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
-		c, err := cues.Read(codec, f)
+	r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(_ mpegts.Codec, f mpegts.Frame) {
+		c, err := cues.ReadTag(f)
 		require.NoError(t, err)
 		got = append(got, mpegts.Frame{PTS: c.At, Data: c.Data})
 	}}
@@ -97,7 +103,10 @@ func FuzzSegment(f *testing.F) {
 	f.Add(append(segment, proof.CuePackets([]proof.Cue{cues.BreakStart(1, 4000)})...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
-			c, err := cues.Read(codec, f)
+			c, err := cues.ReadTag(f)
+			if codec == mpegts.SCTE35 {
+				c, err = readSection(f.Data)
+			}
 			require.True(t, err != nil || c.Cancels || c.Valid())
 		}}
 		_, _ = r.Write(data)
@@ -116,8 +125,8 @@ func TestEveryTagOfAPESPacketIsRead(t *testing.T) {
 		for rest, wantNamed := range map[string]int{"": 0, "\xff\xff\xff": 0, "\x00\x00": 0, "what is no tag at all": 1, string(tags[1][:15]): 1} {
 			var got [][]byte
 			named := 0
-			r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
-				if c, err := cues.Read(codec, f); err != nil {
+			r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(_ mpegts.Codec, f mpegts.Frame) {
+				if c, err := cues.ReadTag(f); err != nil {
 					named++
 				} else if c.At == 7 {
 					got = append(got, c.Data)
@@ -129,4 +138,16 @@ func TestEveryTagOfAPESPacketIsRead(t *testing.T) {
 			require.Equal(t, wantNamed, named, "%d, then %q", size, rest)
 		}
 	}
+}
+
+func TestASectionCanEndOneBreakAndStartADeeperOne(t *testing.T) {
+	const loopAt = 19 // The length of the descriptors follows a time.
+	at := mpegts.Time(90_000)
+	ends, starts := samples.Splice{Event: 1, Type: 0x34, Ends: true, At: &at}.Section(), samples.Splice{Event: 2, Type: 0x36, At: &at}.Section()
+	both := slices.Concat(ends[:len(ends)-4], starts[loopAt+2:len(starts)-4])
+	both[2], both[loopAt+1] = byte(len(both)+1), byte(len(both)-loopAt-2)
+	marks, err := cues.ReadMarks(binary.BigEndian.AppendUint32(both, mpegts.SectionSum(both)))
+	require.NoError(t, err)
+	require.Len(t, marks, 2)
+	require.Equal(t, []cues.Splice{{Event: 1, Depth: 1}, {Event: 2, Depth: 2}}, []cues.Splice{cues.SpliceOf(marks[0].Cue), cues.SpliceOf(marks[1].Cue)})
 }

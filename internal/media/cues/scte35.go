@@ -61,35 +61,33 @@ func (r *bitReader) spliceTime() (mpegts.Time, bool) {
 
 func plannedMs(ticks uint64) uint32 { return uint32(min(ticks/mpegts.TicksPerMs, maxPlannedMs)) }
 
-// readSCTE35 goes by the outermost start or end, and by a start before an end.
-func readSCTE35(section []byte) (Timed, error) {
-	all, err := readMarks(section)
-	if err != nil {
-		return Timed{}, err
-	}
-	c := slices.MinFunc(all, func(a, b Timed) int {
-		if a.Cancels || b.Cancels {
-			return cmp.Compare(b.Kind, a.Kind)
+// ReadMarks returns what a section says of ad breaks: at most its first cancellation, its outermost end and its outermost start, in that order.
+// Its errors name what was wrong, for the channel's health.
+func ReadMarks(section []byte) (marks []Timed, _ error) {
+	all, err := readSection(section)
+	for _, kind := range []proof.CueKind{0, proof.BreakEnd, proof.BreakStart} {
+		if like := slices.DeleteFunc(slices.Clone(all), func(c Timed) bool { return c.Kind != kind }); len(like) > 0 {
+			c := slices.MinFunc(like, func(a, b Timed) int { return cmp.Compare(a.Depth, b.Depth) })
+			if c.Data = bytes.Clone(section); kind == proof.BreakEnd {
+				c.PlannedMs = 0
+			}
+			marks = append(marks, c)
 		}
-		return cmp.Or(cmp.Compare(a.Depth, b.Depth), cmp.Compare(a.Kind, b.Kind))
-	})
-	if c.Data = bytes.Clone(section); c.Kind == proof.BreakEnd {
-		c.PlannedMs = 0
 	}
-	return c, nil
+	return marks, err
 }
 
-// SpliceOf returns what a mark's section says. Playlist groups act on that, so a change of it needs a version.
+// SpliceOf returns what a mark's section says of its kind. Playlist groups act on that, so a change of it needs a version.
 func SpliceOf(mark proof.Cue) Splice {
-	c, err := readSCTE35(mark.Data)
-	if err != nil { // A publisher's own may be anything.
-		return Splice{Depth: insertDepth}
+	marks, _ := ReadMarks(mark.Data)
+	if i := slices.IndexFunc(marks, func(c Timed) bool { return c.Kind == mark.Kind }); i >= 0 {
+		return marks[i].Splice
 	}
-	return c.Splice
+	return Splice{Depth: insertDepth} // A publisher's own may be anything.
 }
 
-// readMarks returns all that a section starts, ends or cancels, which is at least one.
-func readMarks(section []byte) (all []Timed, _ error) {
+// readSection returns all that a section starts, ends or cancels, which is at least one.
+func readSection(section []byte) (all []Timed, _ error) {
 	r := &bitReader{data: section}
 	table, _, encrypted, _, adjustment := r.bits(8), r.bits(24), r.flag(), r.bits(6), r.bits(33)
 	_, command := r.bits(32), r.bits(8)
@@ -202,7 +200,7 @@ const UnplannedMs = math.MaxUint32
 func PlannedEnd(start proof.Cue) proof.Cue {
 	const inNow = 0x5f
 	var event uint32 // A publisher's own may have none.
-	if all, _ := readMarks(start.Data); len(all) > 0 {
+	if all, _ := readSection(start.Data); len(all) > 0 {
 		event = all[max(slices.IndexFunc(all, isStart), 0)].Event
 	}
 	return proof.Cue{Kind: proof.BreakEnd, PlannedMs: cmp.Or(start.PlannedMs, UnplannedMs), Data: insertSection(event, inNow, nil)}

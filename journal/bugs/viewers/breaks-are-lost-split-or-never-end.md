@@ -14,6 +14,7 @@
 | A corrected splice kept its old time or length | A correction was dropped as a repeat, or queued beside the first | The last message before it is due holds |
 | Our player ended a break at the last one's planned end | That end was sealed into a position that was leased before the next start was known | The `Decide` is refused, and sealed again without it |
 | At ten tags a second, tags were up to 6 s from their time, and a break was dropped | What did not fit waited for later segments, with marks behind it | The surplus is dropped and named in its own segment |
+| An encoder's tags were lost with a gap | Only their own segment had them | The gateway gives them to the group, also after an outage of the ledger |
 | After a fault, posted items came out of order | A gap gave its items back after later segments had taken theirs | A listing has all items that wait, in order, or none |
 
 **Cost.** See the decision.

@@ -35,6 +35,39 @@ All were weighed by reading, and only the chosen ones were built.
 - A new encoder that is no standby drops what its predecessor announced. It may have another programme.
 - A playlist that ends within a break gets a last tag with no proof of its own. All that it says follows from the start and the last segment, so `verify` checks it. It cannot require it, since exports of version 8 lack it.
 
+## What it costs
+
+| | |
+|---|---|
+| A `Lease` and a `Decide` of a channel that has had no break | 47 ns more, and no memory |
+| The same within a break | 0.7 µs and 352 bytes |
+| A source, once its encoder has sent SCTE-35 | About 70 bytes for each of up to 16 marks. Only new ones and those that are ahead reach the log |
+| A listing that is sealed again | One more copy of its proof, or of its renditions if it has items, and one more commit. That was not timed |
+| How often, in stories with no fault, a post every 2 s and a fifth of segments overtaken | 26 of 282 listings with a break's edge, and 120 of 1,449 others. A channel with no cues never has one |
+| An encoder's item in a listing that lacks a rung | It loses its timestamp, so that every rung has it |
+
+## The seeded test
+
+`TestEachCueIsListedOnceAndEachBreakEndsOnTime` plays real segmenters, the gateway's choice of cues and a group, and holds each listing against what the programme meant. Its 40 stories catch all 19 faults of `cuefaults_test.go`, each in 1 to 40 of them. 2,000 pass. The first 400 had 20 failures, though every outside test passed by then. They and later ones showed these wrong guesses:
+
+| I had thought | But |
+|---|---|
+| A mark should be timed anew by each source that repeats it | A few ms then move it from an undecided segment to one that is sealed without it. It moves only by over 100 ms |
+| Marks are heard in the order in which they were sent | Two senders' segments are decided in any order, and a gap's marks come late. The time of sending decides which corrects which |
+| A posted break should wait if any later segment has an edge | That edge is usually its own planned end |
+| The first segment after an absence has the date that tells its length | It can be a gap |
+| A gap that is shown had the nominal length | A switch makes short ones |
+| A source's timestamps are its encoder's | A wrap or a repair moves them. That had moved items too |
+
+A tester then found four more. One section can end a break and start a deeper one, so it is up to three marks. A standby's video overlaps the primary's, so its copies of marks are up to 3 s later, and are given the times of those that they copy. A long break's start can be sent again over two minutes after its time. A break of version 8 has no known depth.
+
+## What is left
+
+- A recording that loses the segment with a break's end has none. So does a break that is open at a restore.
+- An item is missing from a rendition that is withdrawn, or missing for over 30 s. One in video that a switch shows twice is listed twice.
+- An encoder's items are lost with a segment that is refused for room or funds, with an upload that fails, and in an outage of over a minute. An uploader's item that is dated past its file's end is lost if its gateway stops just then.
+- `verify` cannot require an encoder's own end after an absence of over 10 s, since version 8 could have forgotten the break by then.
+
 ## Versions
 
 A source also has its due starts and ends in the old form, for a network at version 8 (`segmenter/v8_marks.go`). A gateway seals those itself until the group's answer says `plans_breaks`. The group converts its open break and its posts with the first batch of version 9. An earlier publisher's starts and ends become marks at the gateway.

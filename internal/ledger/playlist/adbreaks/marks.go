@@ -18,6 +18,8 @@ const (
 	repeatsWithinMs = 2 * nominalMs
 	// Sources differ on a mark's time by up to roundedByMs. To follow that could move it from an undecided segment to one that is sealed without it.
 	roundedByMs = 100
+	// A standby that begins at a keyframe shows less than mostOverlapMs of video again.
+	mostOverlapMs = 2 * nominalMs
 )
 
 // A mark has its times on the timeline.
@@ -78,6 +80,11 @@ func (e *event) isRepeatedBy(m *mark) bool {
 	return m.AtMs < e.untilMs || !e.ended && e.sum == crc32.ChecksumIEEE(m.Data) && m.AtMs < e.heardMs+repeatsWithinMs
 }
 
+// wasEndedBy reports whether an end has come before. The next break may have begun with the same event since.
+func (e *event) wasEndedBy(m *mark) bool {
+	return e.ended && e.id == m.Event && max(m.AtMs-e.untilMs, e.untilMs-m.AtMs) < momentMs/2
+}
+
 // LastHeard returns the id of the last mark that came, or 0.
 func (t *Timeline) LastHeard() uint64 {
 	if len(t.heard) == 0 {
@@ -86,23 +93,37 @@ func (t *Timeline) LastHeard() uint64 {
 	return t.heard[len(t.heard)-1]
 }
 
-// Hear takes the marks of a broadcast's source at a position. known has the positions from there to the next to be shown.
+// A Source says whose marks they are.
+type Source struct {
+	Broadcast uint64
+	Position  proof.Position
+	// StandbyFrom is where that broadcast began, if it is a standby's, and otherwise 0.
+	StandbyFrom proof.Position
+}
+
+// Hear takes a source's marks. known has the positions from there to the next to be shown.
 // One that it has had is only timed anew, since the length of the video before it may have been a guess.
-func (t *Timeline) Hear(marks []proof.BreakMark, broadcast uint64, p proof.Position, known []Segment) {
-	if broadcast < t.programme && !t.restarting {
+func (t *Timeline) Hear(marks []proof.BreakMark, from Source, known []Segment) {
+	if from.Broadcast < t.programme && !t.restarting {
 		return
 	}
-	startMs := t.startOf(p, known)
+	startMs := t.startOf(from.Position, known)
+	switchMs := int64(-never)
+	if from.StandbyFrom > 0 {
+		switchMs = t.startOf(from.StandbyFrom, known)
+	}
 	t.waiting = slices.Clone(t.waiting)
 	for _, heard := range marks {
 		heard.AtMs, heard.SentMs = heard.AtMs+startMs, heard.SentMs+startMs
 		if i := slices.IndexFunc(t.waiting, func(w mark) bool { return w.ID == heard.ID }); i >= 0 {
-			if w := &t.waiting[i]; max(w.AtMs-heard.AtMs, heard.AtMs-w.AtMs) > roundedByMs {
+			if w := &t.waiting[i]; max(w.AtMs-heard.AtMs, heard.AtMs-w.AtMs) > roundedByMs && w.AtMs >= switchMs+momentMs {
 				w.AtMs, w.SentMs = heard.AtMs, heard.SentMs
 			}
 		} else if !slices.Contains(t.heard, heard.ID) {
 			t.heard = withLast(t.heard, heard.ID, mostHeard)
-			t.add(newMark(heard, broadcast))
+			m := newMark(heard, from.Broadcast)
+			t.alignCopy(&m, switchMs)
+			t.add(m)
 		}
 	}
 	slices.SortStableFunc(t.waiting, inOrder)
@@ -117,20 +138,43 @@ func (t *Timeline) add(m mark) {
 	t.waiting = withLast(slices.DeleteFunc(t.waiting, m.replaces), m, mostWaiting)
 }
 
-// retract takes back the current break, if a mark that moves or cancels it was sent in time, and was held up with its segment.
+// retract takes back a break that is not listed yet, if a mark that moves or cancels it was sent in time, and was held up with its segment.
 func (t *Timeline) retract(m *mark) {
 	i := slices.IndexFunc(t.events, func(e event) bool {
 		elsewhen := m.Kind == 0 || m.Kind == proof.BreakStart && max(m.AtMs-e.atMs, e.atMs-m.AtMs) >= momentMs
-		return e.current && e.id == m.Event && elsewhen && m.SentMs < e.atMs && m.SentMs > e.heardMs+momentMs/2 // A standby's times differ a little.
+		return e.current && e.id == m.Event && elsewhen && m.SentMs < e.atMs && m.SentMs > e.heardMs
 	})
-	if i < 0 {
-		return
+	if i >= 0 && t.current.phase == unlisted {
+		t.events = slices.Concat(t.events[:i], t.events[i+1:])
+		t.endCurrent(t.current.atMs)
+		t.current.phase, t.current.atMs = closed, min(t.current.atMs, m.SentMs)
 	}
-	t.events = slices.Concat(t.events[:i], t.events[i+1:])
-	if t.endCurrent(t.current.atMs); t.current.phase == unlisted {
-		t.current.phase = closed
+}
+
+// alignCopy gives a standby's mark the time of the last encoder's copy, if that was due by the switch. Their videos overlap, so its own is later.
+func (t *Timeline) alignCopy(m *mark, switchMs int64) {
+	later := mostOverlapMs
+	consider := func(id uint32, kind proof.CueKind, atMs int64) {
+		if by := m.AtMs - atMs; id == m.Event && kind == m.Kind && atMs < switchMs+momentMs && by > -momentMs && max(by, -by) < max(later, -later) {
+			later = by
+		}
 	}
-	t.current.atMs = min(t.current.atMs, m.SentMs)
+	for _, e := range t.events {
+		if !m.Immediate || m.PlannedMs == e.plannedMs { // Otherwise it gives the time that is left.
+			consider(e.id, proof.BreakStart, e.atMs)
+		}
+		if e.ended {
+			consider(e.id, proof.BreakEnd, e.untilMs)
+		}
+	}
+	for _, w := range t.waiting {
+		if w.broadcast < m.broadcast && (!m.Immediate || m.PlannedMs == w.PlannedMs) {
+			consider(w.Event, w.Kind, w.AtMs)
+		}
+	}
+	if later < mostOverlapMs && m.SentMs < switchMs+mostOverlapMs {
+		m.AtMs, m.SentMs = m.AtMs-later, m.SentMs-later
+	}
 }
 
 // withLast returns a copy that ends with one more, and has lost its first if it was full.
@@ -140,6 +184,9 @@ func withLast[T any](all []T, last T, most int) []T {
 
 // apply takes a mark that is due.
 func (t *Timeline) apply(m mark) {
+	if m.Kind == proof.BreakEnd && slices.ContainsFunc(t.events, func(e event) bool { return e.wasEndedBy(&m) }) {
+		return
+	}
 	t.events = slices.Clone(t.events)
 	for i := len(t.events) - 1; i >= 0; i-- {
 		switch e := &t.events[i]; {
@@ -160,7 +207,8 @@ func (t *Timeline) apply(m mark) {
 	case m.Kind == proof.BreakEnd:
 		// Many encoders give a break's end an event of its own.
 		if b.phase != closed && !b.posted && m.Depth <= b.depth && m.AtMs > b.atMs {
-			t.end(&event{current: true}, &m)
+			t.addEvent(&mark{BreakMark: proof.BreakMark{AtMs: b.atMs}, Splice: m.Splice}, true)
+			t.end(&t.events[len(t.events)-1], &m)
 		}
 	case together && (m.Depth == b.depth || m.PlannedMs == b.start.PlannedMs && m.PlannedMs != 0): // It is signalled in two ways.
 		if b.depth = min(b.depth, m.Depth); m.PlannedMs != 0 && (b.untilMs == never || b.untilMs < m.untilMs()) {

@@ -1,6 +1,8 @@
 package adbreaks
 
 import (
+	"math"
+
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/cues"
@@ -39,6 +41,7 @@ func FromVersion8(next proof.Position, name cues.Break, plannedEnd proof.Cue, el
 	start := cues.BreakStart(cues.SpliceOf(plannedEnd).Event, plannedEnd.PlannedMs%cues.UnplannedMs)
 	t := New(next)
 	t.begin(newMark(proof.BreakMark{Cue: start, AtMs: -int64(elapsedMs), SentMs: -int64(elapsedMs)}, 0))
+	t.current.depth = math.MaxUint8 // It is not known, so any end must close it.
 	if t.current.phase, t.current.name = open, name; elapsedMs >= cues.UnplannedMs {
 		t.endCurrent(0)
 	}

@@ -2,8 +2,11 @@ package adbreaks_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist/adbreaks"
@@ -26,8 +29,9 @@ func end(event uint32) samples.Splice { return samples.Splice{Event: event, Ends
 func typed(kind byte, s samples.Splice) samples.Splice { s.Type = kind; return s }
 
 // play shows a segment of 2 s for each letter: g is a gap, p follows a post of event 9 and 6 s, n begins a new broadcast, b a standby's,
-// and a is dated 10 s late after a discontinuity, as is the gap A. It returns the event that is open in each, or a dash.
-func play(t *testing.T, letters string, messages []message) (story string) {
+// and a is dated 10 s late after a discontinuity, as is the gap A. The last few messages are heard only at b.
+// It returns the event that is open in each, or a dash.
+func play(t *testing.T, letters string, messages []message, late int) (story string) {
 	line, open, broadcast, lateMs := adbreaks.New(0), "-", uint64(1), uint64(0)
 	for i, letter := range letters {
 		s := adbreaks.Segment{Position: proof.Position(i), DurationMs: 2000}
@@ -45,12 +49,12 @@ func play(t *testing.T, letters string, messages []message) (story string) {
 			if m.sent != m.at {
 				m.At = new(mpegts.Time(m.at * mpegts.TicksPerMs))
 			}
-			read, err := cues.Read(mpegts.SCTE35, mpegts.Frame{Data: m.Section()})
-			if require.NoError(t, err); m.sent/2000 == i {
-				marks = append(marks, proof.BreakMark{ID: uint64(n + 1), Cue: read.Cue, AtMs: int64(m.at - 2000*i), SentMs: int64(m.sent - 2000*i)})
+			read, err := cues.ReadMarks(m.Section())
+			if require.NoError(t, err); m.sent/2000 == i && n < len(messages)-late || letter == 'b' && n >= len(messages)-late {
+				marks = append(marks, proof.BreakMark{ID: uint64(n + 1), Cue: read[0].Cue, AtMs: int64(m.at - 2000*i), SentMs: int64(m.sent - 2000*i)})
 			}
 		}
-		line.Hear(marks, broadcast, s.Position, nil)
+		line.Hear(marks, adbreaks.Source{Broadcast: broadcast, Position: s.Position, StandbyFrom: proof.Position(max(strings.IndexByte(letters[:i+1], 'b'), 0))}, nil)
 		if letter != 'g' && letter != 'A' {
 			s.SignedMs = 1e12 + uint64(2000*i) + lateMs
 			s.Sealed = line.Due([]adbreaks.Segment{s}, 0)
@@ -105,6 +109,31 @@ func TestWhereBreaksStartAndEnd(t *testing.T) {
 		"the time that was away":  {"...a..", "-111)--", []message{{0, 2000, start(1, 16_000)}}},
 		"a start after that time": {"..a...", "--11)--", []message{{4000, 4000, start(1, 4000)}}},
 	} {
-		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, play(t, c.letters, c.messages)) })
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, play(t, c.letters, c.messages, 0)) })
 	}
+}
+
+// A standby repeats all that it has had, and its video overlaps the primary's. Its clock is its own, so its sections differ.
+func TestAStandbysCopiesOfMarksChangeNothing(t *testing.T) {
+	for name, messages := range map[string][]message{
+		"announced long before": {{0, 4000, start(1, 6000)}, {5000, 10_000, start(2, 8000)}},
+		"one event":             {{0, 4000, start(1, 0)}, {5000, 10_000, end(1)}, {6000, 10_000, start(1, 8000)}},
+		"an end of a new event": {{0, 4000, start(1, 0)}, {5000, 10_000, end(3)}, {6000, 10_000, start(2, 8000)}},
+	} {
+		want := play(t, "...........", messages, 0)
+		for _, overlapMs := range []int{300, 1300, 2900} {
+			both := slices.Clone(messages)
+			for _, m := range messages {
+				both = append(both, message{m.sent + overlapMs, m.at + overlapMs, m.Splice})
+			}
+			assert.Equal(t, want, play(t, "......b....", both, len(messages)), "%s, %d ms later", name, overlapMs)
+		}
+	}
+}
+
+func TestAnyEndClosesABreakOfVersion8(t *testing.T) {
+	line := adbreaks.FromVersion8(5, cues.Break{Position: 1}, cues.PlannedEnd(cues.BreakStart(1, 0)), 8000)
+	own := proof.Cue{Kind: proof.BreakEnd, Data: typed(0x30, end(2)).Section()}
+	line.Hear([]proof.BreakMark{{ID: 1, Cue: own}}, adbreaks.Source{Position: 5}, nil)
+	require.Equal(t, []proof.Cue{own}, line.Due([]adbreaks.Segment{{Position: 5, DurationMs: 2000}}, 0))
 }
