@@ -1307,7 +1307,9 @@ func (x *ReconnectSettings) GetSlate() bool {
 
 // HoldWindow keeps a reconnect window open a little longer, for a sender that may be back. Only a ledger node sends it.
 type HoldWindow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its sender has not left: it is sending, and its segments are refused. That holds any open playlist, with a window or without.
+	StillSending  bool `protobuf:"varint,1,opt,name=still_sending,json=stillSending" json:"still_sending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,6 +1342,13 @@ func (x *HoldWindow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HoldWindow.ProtoReflect.Descriptor instead.
 func (*HoldWindow) Descriptor() ([]byte, []int) {
 	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HoldWindow) GetStillSending() bool {
+	if x != nil {
+		return x.StillSending
+	}
+	return false
 }
 
 // AddSlate lists a slate at the channel's next position, if its sender has left and its playlist is still open.
@@ -3272,9 +3281,10 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\"D\n" +
 	"\x11ReconnectSettings\x12\x19\n" +
 	"\bwindow_s\x18\x01 \x01(\rR\awindowS\x12\x14\n" +
-	"\x05slate\x18\x02 \x01(\bR\x05slate\"\f\n" +
+	"\x05slate\x18\x02 \x01(\bR\x05slate\"7\n" +
 	"\n" +
-	"HoldWindow\"\xd6\x01\n" +
+	"HoldWindow\x12)\n" +
+	"\rstill_sending\x18\x01 \x01(\bB\x04\x88\xb5\x18\tR\fstillSending\"\xd6\x01\n" +
 	"\bAddSlate\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x126\n" +
 	"\alisting\x18\x02 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +

@@ -1122,6 +1122,7 @@ type ReconnectState struct {
 	SlatesFrom    uint64                 `protobuf:"varint,6,opt,name=slates_from,json=slatesFrom" json:"slates_from,omitempty"`
 	SlatesUntil   uint64                 `protobuf:"varint,7,opt,name=slates_until,json=slatesUntil" json:"slates_until,omitempty"`
 	HeldUntil     uint64                 `protobuf:"varint,1300,opt,name=held_until,json=heldUntil" json:"held_until,omitempty"`
+	SendingUntil  uint64                 `protobuf:"varint,1301,opt,name=sending_until,json=sendingUntil" json:"sending_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1209,13 @@ func (x *ReconnectState) GetSlatesUntil() uint64 {
 func (x *ReconnectState) GetHeldUntil() uint64 {
 	if x != nil {
 		return x.HeldUntil
+	}
+	return 0
+}
+
+func (x *ReconnectState) GetSendingUntil() uint64 {
+	if x != nil {
+		return x.SendingUntil
 	}
 	return 0
 }
@@ -2005,7 +2013,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\aHistory\x12\x14\n" +
 	"\x05hours\x18\x01 \x03(\rR\x05hours\x12\x0e\n" +
 	"\x02ms\x18\x02 \x03(\x04R\x02ms\x12\x16\n" +
-	"\x06prices\x18\x03 \x03(\x04R\x06prices\"\xad\x02\n" +
+	"\x06prices\x18\x03 \x03(\x04R\x06prices\"\xd9\x02\n" +
 	"\x0eReconnectState\x12B\n" +
 	"\bsettings\x18\x01 \x01(\v2&.tombola.playlist.v1.ReconnectSettingsR\bsettings\x12\x1a\n" +
 	"\bfinished\x18\x02 \x01(\x04R\bfinished\x12\x16\n" +
@@ -2017,7 +2025,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\x12$\n" +
 	"\n" +
 	"held_until\x18\x94\n" +
-	" \x01(\x04B\x04\x88\xb5\x18\tR\theldUntil\"\x96\x04\n" +
+	" \x01(\x04B\x04\x88\xb5\x18\tR\theldUntil\x12*\n" +
+	"\rsending_until\x18\x95\n" +
+	" \x01(\x04B\x04\x88\xb5\x18\tR\fsendingUntil\"\x96\x04\n" +
 	"\bCueQueue\x12:\n" +
 	"\x05posts\x18\x01 \x03(\v2$.tombola.playlist.v1.CueQueue.PostedR\x05posts\x12>\n" +
 	"\n" +
