@@ -44,6 +44,10 @@ The sound's lateness in ms, in one run each, at 180p. The sender is muted at 8 s
 | GStreamer, 1.6 s | 20 | 14 | 14 | no picture |
 | ffmpeg with x264, 5 s | −1 | 0 | 0 | −6, with a mute of 1.6 s |
 
+With the later fixes too, and mutes of 1.6 s, Chromium's canvas ended at 9 ms, GStreamer at 15 and ffmpeg at −3.
+
+One run with the fake devices and a mute of 12 s, on a machine with a load of about 80, went from 17 to −56 ms. Its pictures' own numbers had fallen 67 ms behind their timestamps in two steps, while its reports held to within 11 ms. So the fake camera had slipped, and the canvas is the better source.
+
 **Cost.** A broadcast's first frame is 150 ms later, and so is the first sound after a mute or a stall. Sound is moved in whole packets, so it is right only to within 15 ms.
 
 **Not covered.** A video clock that stands still is mended by reports alone. A mute of 60 ms or less is too, within about 12 s.
