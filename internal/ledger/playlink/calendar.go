@@ -11,8 +11,8 @@ import (
 // takes the median of its own and the nodes', and a leader that of its own and the gateways' verdicts.
 
 const (
-	// A message that was held up carries an old date. So a peer's clock counts as set back, by
-	// more than setBackBy, only once it has read so for setBackFor.
+	// A message that was held up carries an old date, and a new link cannot tell how old. So a peer's clock
+	// counts as set back, by more than setBackBy, only once it has read so for setBackFor.
 	setBackBy, setBackFor = time.Second, 5 * time.Second
 	// A peer that has been silent for peerMemory has no say.
 	peerMemory = time.Minute
@@ -60,6 +60,32 @@ func (c *calendar) hear(peer string, unixMs int64) {
 		return
 	}
 	c.peers[peer] = peerDate{unixMs: unixMs, at: now}
+}
+
+// Two machines' monotonic clocks drift apart by less than one part in mostDrift.
+const mostDrift = 1000
+
+// A transit tells how long each of a link's messages was held up, beyond the quickest. Only its reader uses it.
+// A starved process reads later and later, and would otherwise take that for a peer whose clock is being set back.
+type transit struct {
+	// The peer's monotonic clock had reached at least sent by the time at.
+	sent time.Duration
+	at   time.Time
+	// bornMs is its date less its monotonic clock. That moves if its date is set, or if its machine was suspended, which stops that clock.
+	bornMs int64
+}
+
+// current returns what a date reads by now that was sent at that reading of the peer's monotonic clock.
+func (t *transit) current(unixMs int64, sent time.Duration) int64 {
+	if unixMs == 0 {
+		return 0
+	}
+	last := *t
+	*t = transit{sent, time.Now(), unixMs - sent.Milliseconds()}
+	if passed, moved := t.at.Sub(last.at), t.bornMs-last.bornMs; max(moved, -moved) < setBackBy.Milliseconds() {
+		t.sent = max(sent, last.sent+passed-passed/mostDrift)
+	}
+	return t.bornMs + t.sent.Milliseconds()
 }
 
 // own returns this machine's date, in Unix ms.

@@ -86,3 +86,26 @@ func TestAGatewayWithAWrongClockKeepsTheLedgersDateThroughALongOutage(t *testing
 		require.Equal(t, time.Now().UnixMilli(), g.Date().UnixMilli(), "with one node back")
 	})
 }
+
+func TestADateThatIsReadLaterAndLaterDoesNotCreepBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := &Client{calendar: newCalendar(true)}, time.Now()
+		var link transit
+		read := func(sent, wallAhead time.Duration) {
+			g.calendar.hear("node", link.current(began.Add(sent+wallAhead).UnixMilli(), time.Hour+sent))
+		}
+		for beat := range time.Duration(100) {
+			read(beat*100*time.Millisecond, 0)
+			require.InDelta(t, time.Now().UnixMilli(), g.Date().UnixMilli(), 100)
+			time.Sleep(600 * time.Millisecond)
+		}
+		for range 7 {
+			read(time.Since(began), -time.Minute)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, time.Now().Add(-time.Minute).UnixMilli(), g.Date().UnixMilli(), "a clock that is set back is followed")
+		time.Sleep(8 * time.Second)
+		read(time.Since(began)-8*time.Second, 8*time.Second)
+		require.Equal(t, time.Now().UnixMilli(), g.Date().UnixMilli(), "a suspended machine's monotonic clock is no delay")
+	})
+}

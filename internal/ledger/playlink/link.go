@@ -143,6 +143,7 @@ type receiver struct {
 	client *Client
 	*keepaliveSender
 	payload []byte
+	transit transit
 }
 
 func (r *receiver) handle(frame transport.Frame) error {
@@ -226,7 +227,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	}
 	r.leadsMoney.hear(b.LeadsMoney)
 	r.leadsCell.hear(b.Groups[0].Term != 0)
-	r.client.calendar.hear(r.conn.Peer().Name, b.UnixMs)
+	r.client.calendar.hear(r.conn.Peer().Name, r.transit.current(b.UnixMs, b.Sent))
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{
 		Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes())), Mark: r.client.exchangeMarks(&b),
