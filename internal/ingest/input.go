@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -26,10 +27,12 @@ type input struct {
 	// lastBreak is the last wait of over a standby.Pause between two frames.
 	lastBreak atomic.Int64
 	// waited adds up the waits since any of a frame last came, which fed says has just happened. Padding, pings and reports end a wait, but no pause.
-	// These three are the feeding goroutine's alone.
+	// These four are the feeding goroutine's alone.
 	waited    time.Duration
 	fed       bool
 	lastFrame time.Time
+	// firstFrame is zero until one has come.
+	firstFrame time.Time
 
 	mu Lock
 	// since is zero unless the cutter is lent. It is then as long ago as a frame has been waited for.
@@ -48,7 +51,7 @@ func (in *input) noteFrame(now time.Time) {
 	if waited := now.Sub(in.lastFrame); waited > standby.Pause {
 		in.lastBreak.Store(int64(waited))
 	}
-	in.lastFrame, in.fed = now, true
+	in.firstFrame, in.lastFrame, in.fed = cmp.Or(in.firstFrame, now), now, true
 	in.gotFrame.Store(true)
 }
 

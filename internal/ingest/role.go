@@ -121,7 +121,7 @@ func (r *role) choose(reported *reported) {
 
 // wantsWholeSegments reports whether a segment must not begin to leave before its end.
 func (r *role) wantsWholeSegments() bool {
-	return r.isStandby() || r.state() == roleNewcomer && r.newcomer.rivalled && !r.rivalIsSilent()
+	return r.isStandby() || r.state() == roleNewcomer && (r.newcomer.rivalled && !r.rivalIsSilent() || r.mayBeFile())
 }
 
 // takeOffAir takes a chunk of a newcomer or a standby.

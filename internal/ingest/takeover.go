@@ -31,6 +31,8 @@ const (
 type newcomerState struct {
 	// rivalled says that another was on air when it came.
 	rivalled bool
+	// isFile says that a pipe brought its first segment at once. Its writer loses nothing by waiting, unlike an encoder.
+	isFile bool
 	// droppedDates has those of its last segments that could not begin a broadcast.
 	droppedDates []uint64
 }
@@ -39,6 +41,7 @@ type newcomerState struct {
 // without pictures may never get any. If the playlist group will not have it, the next is tried.
 func (r *role) takeOver(c datedChunk) error {
 	came := r.arrivalOf(c)
+	r.newcomer.isFile = r.newcomer.isFile || c.Last && r.mayBeFile()
 	err := r.startWith(c, r.arrive)
 	switch notYet := r.mayStartLater(err); {
 	case err == nil:
@@ -71,6 +74,12 @@ func (r *role) takeOver(c datedChunk) error {
 	return nil
 }
 
+// mayBeFile reports whether a pipe has yet to take as long over its first segment as an encoder would.
+func (r *role) mayBeFile() bool {
+	first := r.input.firstFrame
+	return r.encoder.request.Capabilities().WaitsForReader && (first.IsZero() || time.Since(first) < slowedAfter)
+}
+
 // makeGapsOfDropped gives positions to the segments that could not begin the broadcast, if they have left a hole in a playlist that goes on.
 func (r *role) makeGapsOfDropped() {
 	dates := r.newcomer.droppedDates
@@ -92,7 +101,7 @@ func (r *role) makeGapsOfDropped() {
 func (r *role) startWith(first datedChunk, why func() (playlist.Switch, error)) error {
 	defer r.pacer.holdBack()()
 	now := r.encoder.server.present()
-	if !r.encoder.request.Capabilities().WaitsForReader || r.isStandby() { // Otherwise its writer just waits.
+	if !r.newcomer.isFile || r.isStandby() {
 		defer r.pacer.noteStartWait(now, first)
 	}
 	unread := first.unread

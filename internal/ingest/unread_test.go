@@ -3,6 +3,8 @@ package ingest_test
 import (
 	"bytes"
 	"context"
+	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -105,6 +107,40 @@ func TestASegmentIsDatedByItsArrivalThoughItsBroadcastWasSlowToStart(t *testing.
 			}
 		})
 	}
+}
+
+func TestAPipesWaitForItsStartCountsUnlessItBringsAFile(t *testing.T) {
+	const wait = 9 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		p.startTakes = wait
+		stream := holdUp(piece(0, 30_000), 0, 0)
+		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream))
+		sent := stream.began
+		for _, s := range p.listed() {
+			sent = sent.Add(time.Duration(s.Source.DurationMs) * time.Millisecond)
+			assert.WithinDuration(t, sent, s.Ingested, 200*time.Millisecond)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		p.startTakes = wait
+		stream, feed := io.Pipe()
+		began := time.Now()
+		go func() {
+			defer feed.Close()
+			time.Sleep(time.Second) // Its program starts.
+			for packet := range slices.Chunk(piece(0, 30_000), mpegts.PacketBytes) {
+				time.Sleep(time.Millisecond)
+				_, _ = feed.Write(packet)
+			}
+		}()
+		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream))
+		require.Equal(t, 900, p.frames())
+		for _, s := range p.listed() {
+			assert.Greater(t, s.Ingested.Sub(began), wait)
+		}
+	})
 }
 
 // A staleRefuser is a playlist group whose channel was on air until a moment ago, or still is.
