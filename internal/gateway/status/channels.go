@@ -184,6 +184,10 @@ func (c *Channels) keep(s *segment, source *fleet.Source) bool {
 	c.pauses.observe(s.Decided, s.Awake)
 	if s.paused = c.pauses.since(s.ingested); last != nil {
 		s.late, s.paused = max(s.lateAfter(last), 0), c.pauses.since(last.ingested)
+		// Refused segments give their positions back, so their time looks like lateness.
+		if s.late >= s.duration/2 && source.Source.Discontinuity && c.wasRefusedSince(s.channel, last.ingested) {
+			s.late = 0
+		}
 	}
 	ch.recent = append(slices.Delete(ch.recent, 0, max(len(ch.recent)+1-maxRecent, 0)), s)
 	if s.outcome() == "listed" && s.late+s.wait() < slow {

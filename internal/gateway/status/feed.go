@@ -142,11 +142,15 @@ func (c *Channels) stallMs(name string, segments []vitals.Segment, paused longPa
 			most = max(most, behind)
 		}
 	}
-	// The segments of a channel that was lately refused here are late through no fault of its uplink.
-	if most < leastStall.Milliseconds() || slices.ContainsFunc(c.Troubles.Of(name), func(t ingest.Trouble) bool {
-		return time.Since(t.At) < stallSpan+deadlines.Gap && !slices.Contains([]string{"gap", "late-input", "damage", "broke-off"}, t.Kind)
-	}) {
+	if most < leastStall.Milliseconds() || c.wasRefusedSince(name, time.Now().Add(-stallSpan-deadlines.Gap)) {
 		return 0
 	}
 	return most
+}
+
+// wasRefusedSince reports whether a channel's next segment may be late through no fault of its uplink.
+func (c *Channels) wasRefusedSince(name string, since time.Time) bool {
+	return slices.ContainsFunc(c.Troubles.Of(name), func(t ingest.Trouble) bool {
+		return t.At.After(since) && !slices.Contains([]string{"gap", "late-input", "damage", "broke-off"}, t.Kind)
+	})
 }

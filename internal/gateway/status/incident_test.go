@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -69,6 +71,24 @@ func TestEachSlowSegmentGetsItsCause(t *testing.T) {
 		require.Regexp(t, cause, found[0].Cause)
 		stages := found[0].Stages
 		require.Equal(t, found[0].WaitMs, stages.Lease+stages.Rescue+stages.Compute+stages.Lodge+stages.Copy+stages.Commit, cause)
+	}
+}
+
+func TestTheTimeOfRefusedSegmentsIsNotTheEncodersLateness(t *testing.T) {
+	for refusal, blames := range map[error]bool{ingest.ErrOverloaded: false, ingest.ErrNoFunds: false, ingest.ErrDamage: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var l Channels
+			time.Sleep(time.Until(noon))
+			l.Note(decision(0, 0, 50, 50, 60, 70))
+			time.Sleep(26 * time.Second)
+			server := ingest.NewServer(nil)
+			server.Troubles = &l.Troubles
+			server.Report("news", refusal)
+			s := decision(1, 28_000, 28_050, 28_050, 28_060, 28_070)
+			s.Source.Source.Discontinuity = true
+			l.Note(s)
+			require.Equal(t, blames, len(l.health("news", s.Decided).Incidents) > 0, refusal)
+		})
 	}
 }
 
