@@ -6,7 +6,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
-// holdWindows keeps reconnect windows open, in the groups that this node leads, for senders that may be back.
+// holdWindows keeps reconnect windows open, in the groups that this node leads, for senders that may be back or have never left.
 func (s *Server) holdWindows() {
 	anyGateway := s.hearsAGateway()
 	for _, g := range s.groups {
@@ -14,11 +14,16 @@ func (s *Server) holdWindows() {
 			continue
 		}
 		g.mu.Lock()
-		channels := g.roster.WindowsToHold(time.Now(), g.machine, anyGateway)
+		mayBeBack, stillSending := g.roster.WindowsToHold(time.Now(), g.machine, anyGateway), g.roster.StillSending(time.Now(), g.machine)
 		g.mu.Unlock()
-		for _, channel := range channels {
-			g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_HoldWindow{HoldWindow: new(pb.HoldWindow)}})
-		}
+		g.hold(mayBeBack, new(pb.HoldWindow))
+		g.hold(stillSending, &pb.HoldWindow{StillSending: true})
+	}
+}
+
+func (g *hosted) hold(channels []string, why *pb.HoldWindow) {
+	for _, channel := range channels {
+		g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_HoldWindow{HoldWindow: why}})
 	}
 }
 

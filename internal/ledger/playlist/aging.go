@@ -87,7 +87,7 @@ func (ch *channel) nextDue(version uint32) playview.Time {
 		return due
 	}
 	if ch.phase == onAir {
-		due = ch.heard.Add(playview.Silence)
+		due = ch.silentSince().Add(playview.Silence)
 	}
 	due = min(due, ch.uploadLog.expires(), ch.fatesExpire(), ch.reconnectDue())
 	if ch.announced == announcedOnAir && !ch.waitsForSender() {
@@ -111,7 +111,7 @@ func (ch *channel) nextDue(version uint32) playview.Time {
 
 // advance does all that is due, shows the decided prefix, and reports whether the View changed.
 func (ch *channel) advance(now playview.Time, version uint32, shown func(*playview.Entry)) bool {
-	if ch.phase == onAir && ch.heard.Add(playview.Silence) <= now {
+	if ch.phase == onAir && ch.silentSince().Add(playview.Silence) <= now {
 		ch.phase = silent
 	}
 	ch.uploadLog.expire(now)

@@ -35,7 +35,7 @@ func (ch *channel) lasting(waiting []outbox.Notice) *channel {
 	a, u, r := &c.arbiter, &c.uploadLog, &c.reconnect
 	a.connected, a.since, a.takenOver = Reading{}, 0, 0
 	u.owner, u.clock, u.handedOver, u.heard, u.records, u.waived = "", 0, false, 0, nil, storedUpload{}
-	r.ReconnectSettings, r.finished, r.heldUntil, r.paused, r.slates = ReconnectSettings{}, 0, 0, false, slateRun{}
+	r.ReconnectSettings, r.finished, r.heldUntil, r.sendingUntil, r.paused, r.slates = ReconnectSettings{}, 0, 0, 0, false, slateRun{}
 	return &c
 }
 

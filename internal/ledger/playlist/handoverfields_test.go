@@ -27,10 +27,10 @@ var (
 	localFields = strings.Fields(`
 		control.CellOrders control.Settled heard placeHeldUntil due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
 		shown.Header.Withdrawals shown.Header.Reconnecting shown.Header.SinceMs shown.Header.CutBreak
-		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
+		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.sendingUntil shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver
 		uploadLog.owner uploadLog.clock uploadLog.handedOver uploadLog.heard uploadLog.records uploadLog.waived
-		reconnect.ReconnectSettings reconnect.finished reconnect.heldUntil reconnect.paused reconnect.slates
+		reconnect.ReconnectSettings reconnect.finished reconnect.heldUntil reconnect.sendingUntil reconnect.paused reconnect.slates
 	`)
 )
 

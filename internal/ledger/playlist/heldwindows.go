@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 )
@@ -36,17 +37,19 @@ func (r *Roster) WindowsToHold(now time.Time, m *Machine, anyGateway bool) (name
 // playlistEnds is when its window closes, unless a sender is heard.
 func (ch *channel) playlistEnds() playview.Time {
 	if ch.phase == onAir {
-		return max(ch.windowCloses(), ch.heard.Add(playview.Silence))
+		return max(ch.windowCloses(), ch.silentSince().Add(playview.Silence))
 	}
 	return ch.windowCloses()
 }
 
 // holdWindow runs HoldWindow.
-func (m *Machine) holdWindow(ch *channel) Result {
+func (m *Machine) holdWindow(ch *channel, cmd *pb.HoldWindow) Result {
 	if m.version < version.V9 {
 		return Result{Refusal: playview.ErrInvalid}
 	}
-	if ch.waitsForSender() {
+	if cmd.GetStillSending() {
+		ch.noteStillSending(m.now)
+	} else if ch.waitsForSender() {
 		ch.reconnect.heldUntil = min(m.now.Add(windowHold), ch.windowRunsOut().Add(longestHold))
 	}
 	return Result{}

@@ -285,7 +285,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_AddSlate:
 		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate, m.version)
 	case *pb.Command_HoldWindow:
-		return m.holdWindow(ch)
+		return m.holdWindow(ch, op.HoldWindow)
 	case *pb.Command_Skip:
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:

@@ -6,7 +6,7 @@ import "github.com/tombola-live/tombola/internal/ledger/playview"
 func (s *window) leavesAt(i int, version uint32) playview.Time {
 	listed := s.listed()
 	if version >= version6 && !s.Ended && i >= len(listed)-playview.MinEntries {
-		return listed[i].until.Add(playview.Overstay + s.reconnectWindow)
+		return s.overstayEnds(listed[i].until)
 	}
 	return listed[i].until
 }
@@ -15,5 +15,9 @@ func (s *window) leavesAt(i int, version uint32) playview.Time {
 func (s *window) lingers(i int, now playview.Time, version uint32) bool {
 	replacement := i + playview.MinEntries
 	stillListed := replacement >= s.removed && replacement < len(s.infos)
-	return version >= version6 && stillListed && now < s.infos[i].until.Add(playview.Overstay+s.reconnectWindow)
+	return version >= version6 && stillListed && now < s.overstayEnds(s.infos[i].until)
+}
+
+func (s *window) overstayEnds(until playview.Time) playview.Time {
+	return max(until, s.sendingUntil).Add(playview.Overstay + s.reconnectWindow)
 }

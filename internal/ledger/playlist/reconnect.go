@@ -41,6 +41,8 @@ type reconnectState struct {
 	finished playview.Time
 	// heldUntil is when the last HoldWindow lapses.
 	heldUntil playview.Time
+	// sendingUntil is how long its sender counts as sending, by a leader's word, though no segment of it has been opened.
+	sendingUntil playview.Time
 	// paused says that the sender has left, and that nothing of a later one has been shown.
 	paused bool
 	// announcedAs is the number of the earlier broadcast that the newest continues, or 0.
@@ -76,7 +78,10 @@ func (m *Machine) noteEnd(ch *channel, cmd *pb.End) {
 
 // windowRunsOut is for a broadcast that has finished or is silent.
 func (ch *channel) windowRunsOut() playview.Time {
-	return max(ch.heard, ch.reconnect.finished).Add(ch.reconnect.Window)
+	if ch.phase == ended {
+		return max(ch.heard, ch.reconnect.finished).Add(ch.reconnect.Window)
+	}
+	return ch.silentSince().Add(ch.reconnect.Window)
 }
 
 // windowCloses is later, if the window has been held.
@@ -104,7 +109,7 @@ func (ch *channel) advanceReconnect(now playview.Time) {
 		r.ReconnectSettings = ReconnectSettings{}
 	}
 	r.paused = ch.waitsForSender() && (r.paused || !ch.sending(now))
-	ch.shown.reconnectWindow = r.Window
+	ch.shown.reconnectWindow, ch.shown.sendingUntil = r.Window, r.sendingUntil
 }
 
 // markReconnected takes each entry as it is shown. Recorders go on with their recording at one that follows a pause.
@@ -129,6 +134,7 @@ func (r *reconnectState) proto() *pb.ReconnectState {
 	return &pb.ReconnectState{
 		Settings: r.Proto(), Finished: uint64(r.finished), Paused: r.paused, AnnouncedAs: r.announcedAs,
 		Slates: r.slates.count, SlatesFrom: uint64(r.slates.from), SlatesUntil: uint64(r.slates.until), HeldUntil: uint64(r.heldUntil),
+		SendingUntil: uint64(r.sendingUntil),
 	}
 }
 
@@ -136,5 +142,6 @@ func reconnectStateOf(m *pb.ReconnectState) reconnectState {
 	return reconnectState{
 		ReconnectSettings: reconnectSettingsOf(m.GetSettings()), finished: playview.Time(m.GetFinished()), paused: m.GetPaused(), announcedAs: m.GetAnnouncedAs(),
 		slates: slateRun{m.GetSlates(), proof.Position(m.GetSlatesFrom()), playview.Time(m.GetSlatesUntil())}, heldUntil: playview.Time(m.GetHeldUntil()),
+		sendingUntil: playview.Time(m.GetSendingUntil()),
 	}
 }

@@ -160,7 +160,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 	if !ch.shown.restore(shown, sources) || !ch.usage.restore(m.Usage) || !ch.inOrder() || ch.phase > ended {
 		return nil, errors.New("its parts do not fit together")
 	}
-	ch.shown.reconnectWindow, ch.shown.SinceMs = ch.reconnect.Window, ch.shownSinceMs()
+	ch.shown.reconnectWindow, ch.shown.sendingUntil, ch.shown.SinceMs = ch.reconnect.Window, ch.reconnect.sendingUntil, ch.shownSinceMs()
 	return ch, nil
 }
 

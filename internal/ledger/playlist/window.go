@@ -29,6 +29,8 @@ type window struct {
 	parts    []encodedPart
 	// reconnectWindow is the channel's. The last entries overstay for that much longer.
 	reconnectWindow time.Duration
+	// sendingUntil is the channel's too. They overstay from then at the earliest.
+	sendingUntil playview.Time
 	// forgotten is nil unless the node keeps those entries.
 	forgotten *[]forgottenEntry
 }
