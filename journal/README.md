@@ -553,6 +553,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A publisher let a segment die on a slow path](bugs/ingest/publisher-slow-path.md)
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
 - [`tombola publish` exited 0 though nothing was listed](bugs/ingest/publisher-succeeds-with-only-gaps.md)
+- [A publisher that started in an outage listed its first segments late](bugs/ingest/publisher-that-starts-in-an-outage-lists-late.md)
 - [A relay's punctual burst was taken to be late](bugs/ingest/punctual-burst-taken-for-late.md)
 - [A push reopened a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
 - [A recorded channel's backlog was listed after its 6 s](bugs/ingest/recorded-backlog-listed-late.md)
@@ -614,6 +615,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
 - [A page of large channels stopped a cell for good](bugs/ledger/catalog-page-too-large.md)
 - [A confirmed `end` did not hold while a cell had an order to report](bugs/ledger/confirmed-end-does-not-hold.md)
+- [A starved gateway's date crept back](bugs/ledger/date-creeps-back-on-a-starved-node.md)
 - [An `end` in an outage said that a resumed channel was suspended](bugs/ledger/end-answers-suspended.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
@@ -673,6 +675,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One grainy source made an idle fleet refuse plain ones for good](bugs/overload/idle-fleet-refuses-for-good.md)
 - [Idle workers that overstated their capacity closed admission](bugs/overload/idle-worker-closes-admission.md)
 - [Strangers on a gateway's link port took 1 GiB](bugs/overload/link-port-memory.md)
+- [A refusal of a minute ended the playlist of a connected encoder](bugs/overload/long-refusal-ends-the-playlist.md)
 - [An account with a low rate cap had other accounts refused](bugs/overload/low-cap-closes-admission.md)
 - [A narrow link in the other zone made gaps at healthy gateways](bugs/overload/narrow-link-in-the-other-zone-makes-gaps.md)
 - [One address could take every HTTPS handshake](bugs/overload/one-address-takes-handshakes.md)
