@@ -8,7 +8,7 @@
  * @typedef {{position: number, edge: "start" | "end", seconds: number, scte35: string}} AdBreak
  *
  * Every position from its start to `knownUntil` has been verified or is a gap, so no end there was missed.
- * @typedef {{position: number, broadcast: number, cue: Cue, knownUntil: number}} Start
+ * @typedef {{position: number, cue: Cue, knownUntil: number}} Start
  */
 
 /** This many starts are remembered, and as many ends. */
@@ -43,26 +43,23 @@ export class AdBreaks {
     this.#tell = tell;
   }
 
-  /** Takes each verified segment and part. @param {Pick<Verdict, "position" | "broadcast" | "cues">} verdict */
-  add({ position, broadcast, cues }) {
+  /** Takes each verified segment and part. @param {Pick<Verdict, "position" | "cues">} verdict */
+  add({ position, cues }) {
     for (const cue of cues) {
-      if (cue.kind === "breakStart")
-        remember(this.#starts, position, { position, broadcast, cue, knownUntil: position });
+      if (cue.kind === "breakStart") remember(this.#starts, position, { position, cue, knownUntil: position });
       if (cue.kind === "breakEnd") remember(this.#ends, position, cue);
     }
-    this.#noteKnown(position, broadcast);
+    this.pass(position);
   }
 
-  /** A gap hides no end, since it passes its cues on. @param {number} position */
-  addGap(position) {
-    this.#noteKnown(position);
+  /** Takes a position that hides no end. A gap is one, since it passes its cues on. @param {number} position */
+  pass(position) {
+    for (const start of this.#starts.values()) if (position === start.knownUntil + 1) start.knownUntil++;
   }
 
-  /** @type {(position: number, broadcast?: number) => void} */
-  #noteKnown(position, broadcast) {
-    for (const start of this.#starts.values()) {
-      if (position === start.knownUntil + 1 && (broadcast ?? start.broadcast) === start.broadcast) start.knownUntil++;
-    }
+  /** A playlist that ends cuts its break short, with no cue. @param {number} next the position after its last */
+  endPlaylist(next) {
+    remember(this.#ends, next, { kind: "breakEnd", offset: 0, seconds: 0, data: "" });
   }
 
   /**

@@ -134,6 +134,11 @@ export class Feed {
     return this.#playlist?.ended === true;
   }
 
+  /** The position after the last that is listed. */
+  get end() {
+    return this.#playlist?.next ?? 0;
+  }
+
   /** Whether it is, and all of it has been handed on. */
   get exhausted() {
     return this.over && this.backlog === 0;

@@ -261,7 +261,7 @@ export class Player {
       onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
       onGap: (position) => {
-        this.#breaks.addGap(position);
+        this.#breaks.pass(position);
         this.#observer.onGap(position);
       },
       onTakedown: () => this.#stopForTakedown(),
@@ -397,6 +397,7 @@ export class Player {
   }
 
   #tellOfCues() {
+    if (this.#live?.over) this.#breaks.endPlaylist(this.#live.end);
     if (!this.#onScreen) return;
     const { verdict, played } = this.#onScreen;
     const hasRunOut = this.#queue.length === 0 && (this.#buffer ? this.#video.ended : this.#feed.exhausted);

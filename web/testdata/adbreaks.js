@@ -6,7 +6,7 @@ const section = (event) => `${"00".repeat(14)}0000ab0${event}7f`;
 const start = (event, seconds) => ({ kind: "breakStart", seconds, data: section(event) });
 const end = (event, seconds = 0) => ({ kind: "breakEnd", seconds, data: section(event) });
 
-/** Each place is a position that is fetched and shown, "gap N", "over", or "next N" in another broadcast. */
+/** Each place is a position that is fetched and shown, "gap N", "over", or "next N" after the playlist has ended. */
 function heard(cues, places) {
   const told = [];
   const breaks = new AdBreaks(({ edge, position }) => told.push(`${edge} ${position}`));
@@ -14,11 +14,12 @@ function heard(cues, places) {
   for (const place of places) {
     const [kind, number] = typeof place === "number" ? ["", place] : place.split(" ");
     if (kind === "gap") {
-      breaks.addGap(Number(number));
+      breaks.pass(Number(number));
       continue;
     }
     position = Number(number ?? position);
-    breaks.add({ position, broadcast: kind === "next" ? 2 : 1, cues: cues[position] ?? [] });
+    if (kind === "next") breaks.endPlaylist(position);
+    breaks.add({ position, cues: cues[position] ?? [] });
     breaks.reach(position, kind === "over");
   }
   return told.join(", ");

@@ -11,6 +11,8 @@ Outside tests in Chromium found these.
 | Said "has ended" at a suspension, and replayed its buffer as verified | A suspended channel's playlist only ends. The recordings' route says why, and the gateway may learn that a moment later | It asks that route each second for 2.5 s, says neither until the first answer, and drops its video |
 | Said nothing of a slate, and logged a CSP error for each track of metadata | hls.js gives a track a `data:` URL | It has a remark, and the policy allows those for media |
 
+I first ended a break at any change of broadcast. An outside test showed that a switch to the backup is one too, so only a playlist's end does that now.
+
 The frame's question first went to the playlist, which failed by reading: caches leave that query out. Reloading the frame when its header changes would have stopped every frame in an outage, when no site may frame.
 
 It costs a framed viewer one page every 10 s, and every viewer up to three more requests at a broadcast's end.
