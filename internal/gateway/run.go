@@ -147,16 +147,18 @@ func (g *gateway) serve(ctx context.Context, bound listeners, otherCells *otherc
 	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "memory_mb", g.config.MemoryMB, "run", g.Incarnation.Key())
 
 	<-ctx.Done()
-	patience := drainTimeout
 	if client.Restored(context.Cause(ctx)) {
-		stopHTTP()   // Players ask again on a new connection, where a 503 would end them.
-		patience = 0 // Nothing that it holds can be listed or handed on.
+		stopHTTP() // Players ask again on a new connection, where a 503 would end them.
+		// Nothing that it holds can be listed or handed on, so it waits for nothing. The process goes on, and so do the offers of its kept sources.
+		g.Peers.Drain()
+		_ = g.uploads.Drain(ctx)
+		return nil
 	}
 	g.Peers.Drain()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
 	cancel()
-	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // SRT's buffers may have taken all that time.
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), drainTimeout) // SRT's buffers may have taken all that time.
 	defer cancel()
 	var last errgroup.Group
 	last.Go(func() error { g.encoders.AwaitKeptSources(); g.intake.AwaitKeptSources(); return nil })

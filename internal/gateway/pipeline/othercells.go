@@ -16,7 +16,7 @@ func (p *Pipeline) CheckCell(channel string) error {
 	}
 	gateways := p.Registry.GatewaysOf(cell)
 	if len(gateways) == 0 {
-		return fmt.Errorf("%w: channel %q is in cell %d, which has no gateway", ingest.ErrUnavailable, channel, cell)
+		return ingest.Reword(ingest.ErrOtherCell, fmt.Sprintf("%v: channel %q is in cell %d, which has no gateway", ingest.ErrUnavailable, channel, cell))
 	}
 	rendezvous.Sort(gateways, channel, func(g *v1.Gateway) rendezvous.Node { return rendezvous.NodeOf(g.GetName()) })
 	return &ingest.Referral{Err: fmt.Errorf("%w, number %d", ingest.ErrOtherCell, cell), URL: gateways[0].GetUrl()}

@@ -38,10 +38,7 @@ func (d *Registry) Elsewhere(channel string) (cell uint32, elsewhere bool) {
 
 // FindElsewhere is Elsewhere, but first reads the ledger for a channel that the copy lacks, if the network has several cells.
 func (d *Registry) FindElsewhere(ctx context.Context, channel string) (cell uint32, elsewhere bool) {
-	if channel == "" || !d.view.Load().hasCells {
-		return 0, false
-	}
-	if d.Channel(channel) == nil {
+	if channel != "" && d.view.Load().hasCells && d.Channel(channel) == nil {
 		defer d.Want(channel)()
 		d.MayExist(ctx, channel)
 	}
