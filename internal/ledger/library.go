@@ -24,7 +24,7 @@ func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (
 	}
 	orders := retention.Orders
 	broadcasts, stopped, err := s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast())
-	if orders.Broadcasts = broadcasts; stopped > 0 && len(orders.StoppedUnixMs) == 0 { // Version 8 dated an order nowhere else, and ffmpeg goes on uploading after one.
+	if orders.Broadcasts = broadcasts; stopped > 0 && len(orders.StoppedUnixMs)+len(orders.SuspendedUnixMs) == 0 { // Version 8 dated an order nowhere else, and ffmpeg goes on uploading after one.
 		orders.StoppedUnixMs = []int64{stopped}
 	}
 	return retention, err

@@ -167,8 +167,11 @@ func (k *SourceKeeper) allowedDate(channel *registry.Channel, kept ingest.KeptSo
 		allowed = min(allowed, k.dateOf(k.pipeline.Registry.ReadAt()))
 	}
 	ofKey, _ := splitTerms(kept.Terms)
-	hasEarlierKey := kept.Terms != ingest.UnknownTerms && ofKey != termsOfKey(channel.StreamKeyHash[:])
-	if rekeyed := channel.Rekeyed.UnixMilli(); hasEarlierKey && rekeyed > 0 {
+	switch rekeyed := channel.Rekeyed.UnixMilli(); {
+	case rekeyed <= 0:
+	case kept.Upload != 0 && k.pipeline.opens(&kept.Encoder, kept.Encoder.Channel): // Its timestamps may say that it began before its key did.
+		allowed = max(allowed, uint64(rekeyed))
+	case kept.Terms != ingest.UnknownTerms && ofKey != termsOfKey(channel.StreamKeyHash[:]):
 		allowed = min(allowed, uint64(rekeyed-1))
 	}
 	return allowed

@@ -231,3 +231,31 @@ func TestAKeyGivesNoRightAfterItWasLastKnownToBeGood(t *testing.T) {
 		require.Less(r.t, int64(r.sent.Dates.Allowed), read+1000, "once it knows of the new key")
 	})
 }
+
+func TestAnUploaderThatHasThePresentKeyDidNotBeginBeforeIt(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.version = version.V9
+		rekeyed := r.Date().UnixMilli()
+		r.change(func(c *v1.Channel) {
+			c.StreamKeyHash, c.RekeyedUnixMs = new(proof.Sum([]byte("news.second")))[:], []int64{rekeyed}
+		})
+		time.Sleep(time.Minute)
+		for key, isStopped := range map[string]bool{"news.first": true, "news.second": false} {
+			source := r.source()
+			source.Upload, source.Allowed, source.Encoder.StreamKey = 1, time.Now().Add(-time.Hour), key
+			require.NoError(r.t, r.KeepSource(r.t.Context(), source))
+			require.Equal(r.t, isStopped, int64(r.sent.Dates.Allowed) < rekeyed, key)
+		}
+	})
+}
+
+// So it is for a gateway that has started in a lost cell's heir, until that cell has been emptied.
+func TestAnUploadIsHeldForAChannelWhoseCellIsNoLongerListed(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.change(func(c *v1.Channel) { c.Cell, c.StreamKeyHash = 1, new(proof.Sum([]byte("news.key")))[:] })
+		channel, err := r.pipeline.FindUploads(r.t.Context(), "news.key")
+		require.NoError(r.t, err)
+		require.Equal(r.t, "news", channel)
+		require.ErrorIs(r.t, r.pipeline.CheckCell("news"), ingest.ErrOtherCell, "or it is refused for good when another gateway forwards it")
+	})
+}

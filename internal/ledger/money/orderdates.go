@@ -72,9 +72,13 @@ func lastEndedRecording(s *pb.ChannelSettings) *pb.Period {
 
 // ordersOf leaves out the broadcasts, which the catalog does not have.
 func ordersOf(c *pb.Channel, a *pb.Account) *pb.ChannelOrders {
-	orders := &pb.ChannelOrders{StoppedUnixMs: slices.Concat(c.RekeyedUnixMs, a.StoppedUnixMs), Recorded: slices.Clone(c.RecordedEarlier)}
+	orders := &pb.ChannelOrders{StoppedUnixMs: slices.Clone(c.RekeyedUnixMs), SuspendedUnixMs: slices.Clone(a.StoppedUnixMs), Recorded: slices.Clone(c.RecordedEarlier)}
 	for _, end := range c.CountedEnds {
-		orders.StoppedUnixMs = append(orders.StoppedUnixMs, end.UnixMs)
+		if slices.ContainsFunc(c.Moderations, func(m *pb.Moderation) bool { return m.Suspended && m.OrderId == end.OrderId }) {
+			orders.SuspendedUnixMs = append(orders.SuspendedUnixMs, end.UnixMs)
+		} else {
+			orders.StoppedUnixMs = append(orders.StoppedUnixMs, end.UnixMs)
+		}
 	}
 	for _, owner := range a.FormerOwners {
 		orders.OwnerReplacedUnixMs = append(orders.OwnerReplacedUnixMs, owner.ReplacedUnixMs)

@@ -38,9 +38,14 @@ func TestEachStretchOfRecordingAndEachStopIsDated(t *testing.T) {
 	rekeyed := w.must(as("acme"), &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", StreamKeyHash: key("second")}).(*pb.Channel)
 	require.Equal(t, key("first"), rekeyed.FormerKeyHash)
 	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(true)})
-	require.Len(t, orders().StoppedUnixMs, 2)
+	require.Len(t, orders().StoppedUnixMs, 1)
+	require.Len(t, orders().SuspendedUnixMs, 1)
 	require.Greater(t, orders().StoppedUnixMs[0], last)
 	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(false)})
+	w.must(admin, &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", Suspended: new(true)})
+	w.must(admin, &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", Suspended: new(false), End: true})
+	require.Len(t, orders().StoppedUnixMs, 2)
+	require.Len(t, orders().SuspendedUnixMs, 2)
 
 	for range 40 {
 		record(false)

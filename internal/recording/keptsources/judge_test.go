@@ -147,6 +147,14 @@ func TestASourceIsJudgedByTheOrdersInForceWhenItCame(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUploaderOutlastsASuspension(t *testing.T) {
+	orders := &v1.ChannelOrders{SuspendedUnixMs: []int64{20_000}, Recorded: []*v1.Period{{FromUnixMs: 1, UntilUnixMs: 20_000}, {FromUnixMs: 25_000}}}
+	during, after := Dates{10_000, 22_000, 22_000}, Dates{10_000, 30_000, 30_000}
+	require.True(t, (&Header{Dates: after}).isForbidden(orders))
+	require.True(t, (&Header{Dates: during, Upload: 1}).isForbidden(orders))
+	require.False(t, (&Header{Dates: after, Upload: 1}).isForbidden(orders))
+}
+
 // Its signer's clock is ten minutes ahead, and the next broadcast has taken its position.
 func TestASourceIsKeptThoughItsClockIsAheadAndALaterBroadcastHasItsPosition(t *testing.T) {
 	w, source := newWorld(t), segment{1, 3, 3 + 600}

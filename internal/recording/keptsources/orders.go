@@ -25,7 +25,9 @@ func (h *Header) isForbidden(orders *v1.ChannelOrders) bool {
 		return source.Broadcast != 0 && b.Number > source.Broadcast && covers(b.OnAir, earliest-int64(source.DurationMs))
 	}
 	signedByOwner := h.Statement.Delegation == nil
+	isStream := h.Upload == 0 // An uploader goes on once a suspension is lifted. No stretch of recording covers the time until then.
 	return slices.ContainsFunc(orders.StoppedUnixMs, stopsSender) ||
+		isStream && slices.ContainsFunc(orders.SuspendedUnixMs, stopsSender) ||
 		signedByOwner && slices.ContainsFunc(orders.OwnerReplacedUnixMs, stopsSender) ||
 		!slices.ContainsFunc(orders.Recorded, recordsIt) ||
 		slices.ContainsFunc(orders.Broadcasts, replacesIt)

@@ -65,6 +65,15 @@ var stories = map[string]plan{
 			time.Sleep(10 * time.Second)
 		})
 	}},
+	"an uploader that was suspended comes to a new gateway in an outage": {cells: 1, story: func(w *world) {
+		defer w.uploadTo(retryingUploader, "@0/", w.home().gateways...)()
+		time.Sleep(9 * time.Second)
+		orders[2](w)
+		time.Sleep(40 * time.Second)
+		time.AfterFunc(time.Second, func() { w.kill(w.home().gateways[0].gateway()) })
+		w.cellOutage(time.Minute)
+		time.Sleep(calm)
+	}},
 	"an uploader tries again in the channel's own cell": {cells: 2, story: func(w *world) {
 		defer w.uploadTo(impatientUploader, "@0/", w.cells[0].gateways[0], w.home().gateways[0])()
 		time.Sleep(10 * time.Second)
