@@ -1,9 +1,11 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/tombola-live/tombola/internal/recording"
@@ -83,26 +85,62 @@ func (l *Library) gapsWithout(ctx context.Context, head *recording.Head, lists .
 		}
 	}
 	pages, err := readAll(ctx, len(head.Pages), func(ctx context.Context, i int) ([]recording.Entry, error) { return l.wholePage(ctx, head, i) })
-	// A source that never had a position is of a gap between the listed entries that were made before and after it.
-	var run []proof.Position
-	var since uint64
-	endRun := func(until uint64) {
-		for _, made := range unplaced {
-			if len(run) > 0 && since < made && made < until {
-				run = run[1:]
-			}
-		}
-		gaps, run, since = append(gaps, run...), nil, until
-	}
+	slices.Sort(unplaced)
+	var run gapRun
 	for _, page := range pages {
 		for _, e := range page {
 			if e.Gap == 0 && !head.LacksPicture(&e) {
-				endRun(e.Listing.Time)
-			} else if !known[e.Position] {
-				run = append(run, e.Position)
+				run.until = e.Listing.Time
+				gaps, run = append(gaps, run.without(unplaced)...), gapRun{since: e.Listing.Time, begins: e.Listing.Time + uint64(e.DurationMs)}
+				continue
 			}
+			if !known[e.Position] {
+				run.open = append(run.open, openGap{e.Position, run.ms})
+			}
+			run.ms += uint64(e.DurationMs)
 		}
 	}
-	endRun(math.MaxUint64)
-	return gaps, err
+	return append(gaps, run.without(unplaced)...), err
+}
+
+// A gapRun is the gaps between two listed entries, which were made at since and until. Each is 0 if there is no such entry.
+type gapRun struct {
+	since, until uint64
+	// begins is when the first of those entries ended, and ms how long the gaps say that they last.
+	begins, ms uint64
+	// open has those for whose positions no source is known.
+	open []openGap
+}
+
+// An openGap begins so many ms into its run.
+type openGap struct {
+	position proof.Position
+	ms       uint64
+}
+
+// dateOf estimates when a gap's video was made. A gap's own length is only nominal, so a run is spread over the time that it had.
+func (r *gapRun) dateOf(g openGap) float64 {
+	switch {
+	case r.since == 0:
+		return float64(r.until) - float64(r.ms-g.ms)
+	case r.until <= r.begins || r.ms == 0:
+		return float64(r.begins + g.ms)
+	}
+	return float64(r.begins) + float64(r.until-r.begins)*float64(g.ms)/float64(r.ms)
+}
+
+// without takes the sorted dates of the sources that never had a position. Each that was made during the run is of the gap nearest to it, and they keep their order.
+func (r *gapRun) without(dates []uint64) (left []proof.Position) {
+	from, _ := slices.BinarySearch(dates, r.since+1)
+	until, _ := slices.BinarySearch(dates, cmp.Or(r.until, math.MaxUint64))
+	dates = dates[from:max(from, until)]
+	for i, g := range r.open {
+		mayBePassed := len(r.open)-i > len(dates)
+		if len(dates) == 0 || mayBePassed && float64(dates[0]) > (r.dateOf(g)+r.dateOf(r.open[i+1]))/2 {
+			left = append(left, g.position)
+		} else {
+			dates = dates[1:]
+		}
+	}
+	return left
 }

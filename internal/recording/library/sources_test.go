@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -42,4 +43,32 @@ func TestASourceWithNoPositionCountsAgainstTheGapsAroundItsDate(t *testing.T) {
 	index, err := proof.ReadKeptIndex(recordingtest.Network, signed)
 	require.NoError(t, err)
 	require.Equal(t, []proof.Position{first + 1, first + 4}, index.Missing)
+}
+
+func TestASourceWithNoPositionIsOfTheGapThatIsNearestInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		entries       string
+		kept, missing []int
+	}{
+		"between listed entries": {"sggggggs.", []int{1, 4, 5, 6}, []int{2, 3}},
+		"with holes":             {"sggggggs.", []int{2, 5}, []int{1, 3, 4, 6}},
+		"at the start":           {"ggggs.", []int{1, 3}, []int{0, 2}},
+		"at the end":             {"sgggg.", []int{2, 3}, []int{1, 4}},
+	} {
+		w := newWorld(t)
+		writer := recordingtest.Begin(t, w.store, news, 1)
+		writer.Write(c.entries)
+		for _, number := range c.kept {
+			require.NoError(t, w.store.AddDroppedSource(t.Context(), writer.Ref, proof.KeptEntry{Time: prooftest.Time + 2000*uint64(number) + 600}))
+		}
+		signed, err := w.admin.SourceFile(t.Context(), library.FileRequest{Recording: writer.Name(), Name: library.SourcesIndexFile})
+		require.NoError(t, err)
+		index, err := proof.ReadKeptIndex(recordingtest.Network, signed)
+		require.NoError(t, err)
+		var missing []int
+		for _, position := range index.Missing {
+			missing = append(missing, int(position-writer.First().Position))
+		}
+		require.Equal(t, c.missing, missing, name)
+	}
 }
