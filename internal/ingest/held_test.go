@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 )
 
@@ -119,5 +120,25 @@ func TestAFileThatIsStillInAWokenGatewaysBacklogIsNotPassedOver(t *testing.T) {
 		n.expectStatus(http.StatusOK, 1, 2)
 		background.Wait()
 		assert.Equal(t, "LLLL", n.listings())
+	})
+}
+
+func TestAnUploadIsAGapInTimeThoughOwnerAfterOwnerLacksWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		n.expectStatus(http.StatusOK, 0, 0)
+		n.lacksWorkers.Store(true)
+		var background sync.WaitGroup
+		background.Go(func() { n.inflict(kill, 0, time.Second) })
+		for number := 1; number < 10; number++ {
+			time.Sleep(2 * time.Second)
+			background.Go(func() { n.putAt(number%simGateways, fmt.Sprint(number, ".ts"), number) })
+			background.Go(func() {
+				time.Sleep(deadlines.Gap + reachedFor)
+				assert.Greater(t, len(n.listings()), number, "upload %d has no gap", number)
+			})
+		}
+		background.Wait()
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -71,6 +72,8 @@ type firstPosition struct {
 type simNetwork struct {
 	// hasHeirs says that gateways know which others have room.
 	hasHeirs bool
+	// lacksWorkers has gateways wait for some, and then refuse to begin a broadcast or to go on with one.
+	lacksWorkers atomic.Bool
 	// losesGapReport says which gap reports no other gateway passes on.
 	losesGapReport func(*gapreports.Report) bool
 

@@ -28,6 +28,14 @@ func (g *simGateway) Identify(*http.Request) (encoder ingest.Request, local bool
 
 func (g *simGateway) Recheck(context.Context, ingest.Request) error { return nil }
 
+func (g *simGateway) Admit(context.Context, ingest.Start) (ends uint64, err error) {
+	if g.lacksWorkers.Load() {
+		time.Sleep(2 * time.Second)
+		return 0, ingest.ErrNoWorkers
+	}
+	return 0, nil
+}
+
 func (g *simGateway) ReportGap(_ context.Context, s *ingest.Segment) {
 	g.gapReports.Add(gapreports.Of(s))
 }

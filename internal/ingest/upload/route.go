@@ -82,7 +82,7 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 	c := s.holdChannel(r.Channel)
 	defer c.release()
 	failed, began := "", s.Awake()
-	// After an outage, a file's gap must not wait for an owner that turns out to be silent.
+	// A file's gap must not wait for an owner that turns out to be silent after an outage, nor for each of several that decline.
 	unrouted := *r
 	watch := sync.OnceFunc(func() { go c.watchUnplaced(unrouted) })
 	for moves := 0; moves < maxMoves; {
@@ -118,6 +118,7 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 		if !errors.Is(err, errMoved) && !errors.Is(err, errDeclined) && !errors.Is(err, ingest.ErrStopping) {
 			return err
 		}
+		watch()
 		moves++
 	}
 	return errMoved
