@@ -65,6 +65,9 @@ func (c *courier) exit(f *Flight) {
 	source := KeptSource{Source: f.header.Source(proof.Hash{}, &whole.Trailer.Source), Data: whole.Data, Came: whole.Trailer.Ingested, Encoder: f.encoder}
 	if part := f.upload(); part != nil {
 		source.Upload = PartID(&part.File, part.Index)
+		if made := f.part.made; !isListed && !made.IsZero() {
+			source.Source.Time = min(source.Source.Time, uint64(made.UnixMilli()))
+		}
 		if doubt := f.part.cameBy.Sub(source.Came); doubt > 0 { // Its deadline went by the earliest, but an order holds if it may have come after that.
 			source.Came, source.Doubt = f.part.cameBy, doubt
 		}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	maxLateness = 4 * time.Second
 	// A shorter segment counts as minCostMs.
 	minCostMs = 250
+	// Uploads that give way to live ones cost only a position each, so they may get further ahead.
+	maxGivenWayMs = 10 * maxLeadMs
 )
 
 var errAhead = Reword(ErrTooFast, "the stream's timestamps are a minute ahead of real time, so it is being slowed; send a file with -re, or check the encoder's time base")
@@ -29,6 +33,9 @@ type pacer struct {
 	speed          *rate.Limiter
 	unpacedMs      int
 	burstAllowance burstAllowance
+	// givesWay says that the newest segment is made a gap, so as not to hold up a live file. It counts against gapSpeed instead.
+	givesWay bool
+	gapSpeed *rate.Limiter
 
 	// A whole segment leaves when the last is done, or when turn says that it is due.
 	turn    schedule
@@ -45,6 +52,7 @@ type fileArrival struct {
 	// at is when its last byte came, and is zero until then. before is that of the file before.
 	at, before time.Time
 	unread     time.Duration
+	liveBehind func() (LiveFile, bool)
 }
 
 // A schedule says when a sender's next segment would end in real time.
@@ -79,8 +87,8 @@ func inRealTime(took, length time.Duration) bool { return took >= length*3/4 }
 func newPacer(e *encoder) *pacer {
 	came := e.request.Came
 	return &pacer{
-		encoder: e, speed: rate.NewLimiter(maxSpeedMs, maxLeadMs), burstAllowance: burstAllowance{slept: came.slept},
-		turn: schedule{maxLate: maxLateness}, backlog: newBacklog(e), unread: unreadInput{cut: came},
+		encoder: e, speed: rate.NewLimiter(maxSpeedMs, maxLeadMs), gapSpeed: rate.NewLimiter(maxSpeedMs, maxGivenWayMs),
+		burstAllowance: burstAllowance{slept: came.slept}, turn: schedule{maxLate: maxLateness}, backlog: newBacklog(e), unread: unreadInput{cut: came},
 	}
 }
 
@@ -115,7 +123,23 @@ func (p *pacer) limitSpeed(c datedChunk, onAir bool) {
 	if onAir && e.request.Capabilities().isLive() && p.speed.Tokens() < float64(cost) {
 		e.server.Report(e.channel, errAhead)
 	}
-	_ = p.speed.WaitN(e.ctx, cost) // A stopped broadcast has little left.
+	limit := p.speed
+	if p.givesWay = p.mustGiveWay(cost); p.givesWay {
+		limit = p.gapSpeed
+	}
+	_ = limit.WaitN(e.ctx, cost) // A stopped broadcast has little left.
+}
+
+// mustGiveWay reports whether an upload's wait for the limit would make a gap of a later file that came in real time.
+// That one would be charged too, and so would each behind it. Once one has given way, all do that are before a live file.
+func (p *pacer) mustGiveWay(costMs int) bool {
+	lackingMs := float64(costMs) - p.speed.Tokens()
+	if lackingMs <= 0 || p.file.at.IsZero() || p.file.liveBehind == nil {
+		return false
+	}
+	live, waits := p.file.liveBehind()
+	wait := time.Duration((lackingMs + float64(live.Behind.Milliseconds())) / maxSpeedMs * float64(time.Second))
+	return waits && (p.givesWay || live.Waited+wait >= deadlines.Gap)
 }
 
 // holdBack marks a wait in which no input is read. That is no idleness of the encoder, and no sign of real time.
@@ -138,7 +162,7 @@ func (p *pacer) expectMore() {
 // It reports whether the segment has been given room instead, as part of a backlog.
 func (p *pacer) awaitTurn(c *datedChunk, lastDone <-chan struct{}) (hasRoom bool) {
 	turn := p.turn.due
-	if !c.Last || !c.ingested.IsZero() || time.Until(turn) <= 0 || closed(lastDone) {
+	if !c.Last || !c.ingested.IsZero() || p.givesWay || time.Until(turn) <= 0 || closed(lastDone) {
 		return false // One whose 6 s have begun cannot wait.
 	}
 	defer p.holdBack()()
@@ -175,7 +199,9 @@ func (p *pacer) startDeadline(c *datedChunk, hasRoom bool) {
 
 // end takes the last chunk of a segment that is submitted, and starts its 6 s unless they have begun. One that has room takes no turn.
 func (p *pacer) end(c *datedChunk, hasRoom bool) {
-	if c.ingested.IsZero() {
+	if p.givesWay {
+		c.ingested = time.Now().Add(-deadlines.Gap)
+	} else if c.ingested.IsZero() {
 		p.startDeadline(c, hasRoom)
 	}
 	if p.backlog.onTime.pass(c.ingested, c.length(), p.realTime); !hasRoom {
@@ -193,7 +219,7 @@ func (p *pacer) beginFile(came UploadArrival, span time.Duration) {
 		p.turn.dropLead(at)
 		p.backlog.onTime.dropLead(at)
 	}
-	p.file = fileArrival{at: at, before: at, unread: min(came.Unread, time.Since(at))}
+	p.file = fileArrival{at: at, before: at, unread: min(came.Unread, time.Since(at)), liveBehind: came.LiveBehind}
 }
 
 func (p *pacer) endFile() { p.file.at = time.Time{} }

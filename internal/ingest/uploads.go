@@ -30,11 +30,26 @@ type UploadArrival struct {
 	Doubt, Unread time.Duration
 	// Latest is after At if a gateway that forwarded it had such a doubt.
 	Latest time.Time
+	// LiveBehind, if set, finds a later file that came in real time and waits for this one. Of several, it is the one with the longest wait.
+	LiveBehind func() (LiveFile, bool)
+}
+
+// A LiveFile is an upload whose 6 s run while it waits. Behind is how much video must be cut after the present file, its own included.
+type LiveFile struct{ Waited, Behind time.Duration }
+
+// CameInRealTime reports whether a file of some length came about that long after the one before.
+func CameInRealTime(before, came time.Time, length time.Duration) bool {
+	return inRealTime(came.Sub(before), length)
 }
 
 // An uploadFeed is what a broadcast knows of the file that it is cutting.
 type uploadFeed struct {
 	cameBy time.Time
+	// began is when the file's first frame was made, by its arrival. It is zero while the file is arriving. cut is how much of it has become segments.
+	began time.Time
+	cut   time.Duration
+	// lastCame is when the last whole file came, and lastEnded when its last frame was made.
+	lastCame, lastEnded time.Time
 	// next describes the file's next segment. Its Serial is 0 for a stream.
 	next playlist.UploadPart
 	// wantsRenditions says that the file's sender has asked for them.
@@ -54,7 +69,9 @@ type uploadFeed struct {
 // An uploadPart says which upload a flight's segment is from. That is final once described is closed, a moment after the segment's end.
 type uploadPart struct {
 	// cameBy is the latest that its file can have come. It is zero for one that is cut as it comes.
-	cameBy          time.Time
+	cameBy time.Time
+	// made is when its first frame was, by its file's arrival, and is zero likewise. Its header says when it was cut, which an outage can put off.
+	made            time.Time
 	value           atomic.Pointer[playlist.UploadPart]
 	described       chan struct{}
 	wantsRenditions bool
@@ -106,13 +123,14 @@ func (b *Broadcast) passShown(c segmenter.Chunk) error {
 // BeginUpload says that the frames from now on are another file's. onFlight is told of each of its segments as that ends.
 func (b *Broadcast) BeginUpload(serial uint64, wantsRenditions bool, onFlight func(*Flight)) {
 	feed := &b.submitter.upload
-	feed.wantsRenditions = wantsRenditions
+	feed.wantsRenditions, feed.cut = wantsRenditions, 0
 	feed.next, feed.onFlight, feed.placedMs = playlist.UploadPart{Epoch: b.request.UploadEpoch, Serial: serial}, onFlight, 0
 }
 
 // SkipPlaced follows BeginUpload, and leaves out the start of the file.
 func (b *Broadcast) SkipPlaced(placed playlist.Placed) {
-	b.submitter.upload.next.Index, b.submitter.upload.placedMs = placed.Parts, placed.Ms
+	feed := &b.submitter.upload
+	feed.next.Index, feed.placedMs, feed.cut = placed.Parts, placed.Ms, millis(placed.Ms)
 }
 
 // passPlaced drops a whole segment of that start. One that reaches past it becomes a gap, since some of its frames have been listed.
@@ -142,7 +160,8 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, file playlist.UploadFile
 func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, from int, came UploadArrival) (err error) {
 	feed := &b.submitter.upload
 	feed.next.File, feed.cameBy = file, came.Latest
-	defer func() { feed.cameBy = time.Time{} }()
+	feed.date(came.At, u.Span())
+	defer func() { feed.cameBy, feed.began = time.Time{}, time.Time{} }()
 	b.pacer.beginFile(came, u.Span())
 	defer b.pacer.endFile()
 	cut := false
@@ -154,12 +173,23 @@ func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, fro
 	return err
 }
 
+// date takes a whole file. Those that came together follow each other.
+func (u *uploadFeed) date(came time.Time, span time.Duration) {
+	if u.began = came.Add(-span); !inRealTime(came.Sub(u.lastCame).Abs(), span) {
+		u.began = u.lastEnded
+	}
+	u.lastCame, u.lastEnded = came, u.began.Add(span)
+}
+
 // newPart returns nil for a stream's segment.
 func (u *uploadFeed) newPart() *uploadPart {
 	if u.next.Serial == 0 {
 		return nil
 	}
 	part := &uploadPart{described: make(chan struct{}), wantsRenditions: u.wantsRenditions, cameBy: u.cameBy}
+	if !u.began.IsZero() {
+		part.made = u.began.Add(u.cut)
+	}
 	part.value.Store(new(u.next))
 	u.next.Index++
 	return part
@@ -167,6 +197,9 @@ func (u *uploadFeed) newPart() *uploadPart {
 
 // ended takes a flight whose segment has. Only the cutter's next step shows whether a whole file has another.
 func (u *uploadFeed) ended(f *Flight, fileIsWhole bool) {
+	if trailer := f.stream.Snapshot().Trailer; trailer != nil {
+		u.cut += millis(trailer.Source.DurationMs)
+	}
 	if u.undescribed = f.part; !fileIsWhole {
 		u.describe(false)
 	}

@@ -115,7 +115,10 @@ func (c *channel) beginFile(b *ingest.Broadcast, f *file, e *entry) {
 // cut gives a broadcast the file's frames from an index on.
 func (c *channel) cut(b *ingest.Broadcast, f *file, e *entry, from int) {
 	a, bytes, record, arrived := e.answer, f.bytes, e.UploadRecord, e.arrived
-	a.seal(b.AddUpload(&f.frames, f.described, from, ingest.UploadArrival{At: e.arrived, Doubt: f.arrival.doubt, Unread: c.server.Unread(f.arrival.since), Latest: f.cameBy()}))
+	a.seal(b.AddUpload(&f.frames, f.described, from, ingest.UploadArrival{
+		At: e.arrived, Doubt: f.arrival.doubt, Unread: c.server.Unread(f.arrival.since), Latest: f.cameBy(),
+		LiveBehind: func() (ingest.LiveFile, bool) { return c.queue.liveBehind(f, c.server.Awake()) },
+	}))
 	c.program.Store(uint32(f.program))
 	c.lastCut.Store(new(c.server.Awake()))
 	go func() {

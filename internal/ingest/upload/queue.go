@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 // This file puts uploads in order. ffmpeg opens a connection for each and waits for no answer, so they may overtake each other.
@@ -76,6 +78,34 @@ func (q *queue) others(f *file, now time.Time) (whole, arriving []*file) {
 		}
 	}
 	return whole, arriving
+}
+
+// liveBehind is ingest.UploadArrival's LiveBehind, for the file that is being cut.
+func (q *queue) liveBehind(f *file, now time.Time) (worst ingest.LiveFile, found bool) {
+	later, _ := q.others(f, now)
+	later = slices.DeleteFunc(later, func(other *file) bool { return !sameSeries(&f.described, &other.described) || !isAfter(other, f) })
+	slices.SortStableFunc(later, func(a, b *file) int { return trueFirst(isAfter(b, a), isAfter(a, b)) })
+	before, behind := f, time.Duration(0)
+	for _, next := range later {
+		if !isAfter(next, before) { // It is another try of that one.
+			continue
+		}
+		behind += length(&next.described)
+		waited := time.Since(next.arrival.at)
+		if ingest.CameInRealTime(before.arrival.at, next.arrival.at, length(&next.described)) && waited+behind > worst.Waited+worst.Behind {
+			worst, found = ingest.LiveFile{Waited: waited, Behind: behind}, true
+		}
+		before = next
+	}
+	return worst, found
+}
+
+// isAfter orders two whole files of one sender.
+func isAfter(f, other *file) bool {
+	if resetsClock(&other.described, &f.described) {
+		return f.described.Number > other.described.Number
+	}
+	return f.described.Begin.Sub(other.described.Begin) > 0
 }
 
 // mustYield reports whether another file in the queue goes before one with this verdict. It needs the channel's lock.

@@ -98,6 +98,22 @@ func TestAnUploadThatWasCutInTwoBroadcastsAtOnceIsStoredOnce(t *testing.T) {
 	require.Len(t, w.stored(), 1)
 }
 
+func TestOfTwoCutsOfAnUploadTheFirstTrysIsStoredAndOtherwiseThatWithAPosition(t *testing.T) {
+	unplaced := segment{0, 0, 2}
+	for placed, stored := range map[segment]segment{{1, 1, 22}: unplaced, {1, 1, 3}: {1, 1, 3}} {
+		w := newWorld(t)
+		k, _ := w.twoKeepers()
+		w.record("1g1")
+		for _, cut := range []segment{placed, unplaced} {
+			h := w.dated(cut)
+			h.Upload = 7
+			w.giveDated(h, k)
+		}
+		w.settle(k)
+		require.Equal(t, map[segment]uint32{stored: 1}, w.stored())
+	}
+}
+
 func TestALateRetryIsForbiddenWithItsFirstTry(t *testing.T) {
 	w := newWorld(t)
 	k, _ := w.twoKeepers()

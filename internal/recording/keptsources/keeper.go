@@ -156,7 +156,7 @@ func (k *Keeper) settle(ctx context.Context, channel recording.Channel) (waiting
 	if len(sources) == 0 {
 		return nil, nil
 	}
-	slices.SortFunc(sources, byPreference)
+	sortByPreference(sources)
 	waiting = map[string]int{}
 	now, err := k.readOrders(limited, channel, sources)
 	for some := range slices.Chunk(sources, sourcesAtOnce) {
@@ -172,10 +172,24 @@ func (k *Keeper) settle(ctx context.Context, channel recording.Channel) (waiting
 	return waiting, err
 }
 
-// byPreference puts the sources that have positions first, since another copy of an upload may have none.
-func byPreference(a, b *held) int {
-	x, y := a.entry(), b.entry()
-	return cmp.Or(cmp.Compare(y.Broadcast, x.Broadcast), cmp.Compare(x.Position, y.Position), cmp.Compare(x.Time, y.Time))
+// sortByPreference chooses among the cuts of one upload, of which the first is stored.
+// A retry is dated by when it came, so it would sort among later video. Of the rest, one that has a position is better.
+func sortByPreference(sources []*held) {
+	firstTries := map[uint64]uint64{}
+	for _, h := range sources {
+		made := h.Statement.Source.Time
+		firstTries[h.Upload] = min(made, cmp.Or(firstTries[h.Upload], made))
+	}
+	retries := func(h *held) int {
+		if source := &h.Statement.Source; h.Upload != 0 && source.Time-firstTries[h.Upload] > uint64(source.DurationMs/2) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(sources, func(a, b *held) int {
+		x, y := a.entry(), b.entry()
+		return cmp.Or(cmp.Compare(retries(a), retries(b)), cmp.Compare(y.Broadcast, x.Broadcast), cmp.Compare(x.Position, y.Position), cmp.Compare(x.Time, y.Time))
+	})
 }
 
 // settleSome takes sources of one channel, which had come before the ledger gave that answer.
