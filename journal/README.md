@@ -780,6 +780,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
 - [Emptying a cell destroyed the video on its recorders' disks](bugs/recording/emptying-destroyed-spooled-video.md)
+- [Emptying a cell lost the uploads that came meanwhile](bugs/recording/emptying-loses-uploads.md)
 - [Recordings were erased after their retention had been lifted](bugs/recording/erased-after-the-retention-was-lifted.md)
 - [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
 - [After a move, the export omitted sources and said that none was waiting](bugs/recording/export-after-a-move-omitted-sources.md)
@@ -799,6 +800,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
 - [A kept source was dated by when its request was read](bugs/recording/kept-source-is-dated-when-it-is-read.md)
+- [Kept uploads sorted out of order](bugs/recording/kept-uploads-sort-out-of-order.md)
 - [Video was kept after an order, where the last release had a part](bugs/recording/last-releases-orders-and-senders-have-no-dates.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
 - [A call that arrived late let a node grant a lease early](bugs/recording/late-call-granted-a-lease-early.md)
@@ -807,6 +809,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A live clip lacked the segment that was just listed](bugs/recording/live-clip-lacks-the-newest-segment.md)
 - [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
 - [A loss got no gap if no recorder ran for over an hour](bugs/recording/loss-with-no-gap.md)
+- [A signed index named the wrong gaps as missing](bugs/recording/missing-names-the-wrong-gaps.md)
 - [A channel moved before its recorders had stored it](bugs/recording/move-before-the-video-was-stored.md)
 - [Clips were refused, lost their sync, or had pictures out of order](bugs/recording/mp4-had-its-own-idea-of-media.md)
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
@@ -817,6 +820,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A flipped bit in a head of version 6 was believed](bugs/recording/old-heads-have-no-checksum.md)
 - [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
 - [Another cell's refusals lost an outage's sources](bugs/recording/old-route-loses-sources.md)
+- [An outage's uploads were discarded for an order that was long over](bugs/recording/older-order-discards-an-outages-uploads.md)
 - [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
 - [One damaged source stopped the export of all](bugs/recording/one-damaged-file-stopped-an-export.md)
 - [`status` was healthy with one recorder in a cell](bugs/recording/one-recorder-in-a-cell-was-healthy.md)
@@ -1123,6 +1127,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Uploads
 
+- [A backlog of retries made gaps of the live files behind it](bugs/uploads/backlog-blacks-out-live-files.md)
 - [The rest of a last file that broke off got no gap](bugs/uploads/broken-last-file-gets-no-gap.md)
 - [After a restore, the only uploader's closing playlist got 409](bugs/uploads/closing-playlist-refused-after-a-restore.md)
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
@@ -1135,6 +1140,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md) *(replaced)*
 - [In an outage, uploads die with their gateway](bugs/uploads/files-die-with-their-gateway.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
+- [With no workers, an upload's gap waited for one owner after another](bugs/uploads/gaps-wait-for-owner-after-owner.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
 - [After a long pause of all gateways, a wrapping uploader's gaps are out by whole laps](bugs/uploads/held-laps-are-miscounted.md) *(replaced)*
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
