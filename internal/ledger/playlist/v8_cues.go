@@ -25,7 +25,9 @@ func (p post) isPlannedEnd() bool { return p.id == 0 }
 func (ch *channel) upgradeCues() {
 	q := &ch.cues
 	if i := slices.IndexFunc(q.posts, post.isPlannedEnd); i >= 0 && q.open != nil {
-		q.breaks = adbreaks.FromVersion8(ch.shown.next(), *q.open, q.posts[i].cue, q.elapsedMs)
+		end := q.posts[i].cue
+		posted := slices.ContainsFunc(q.posts, func(p post) bool { return !p.isPlannedEnd() && uint32(p.id) == cues.SpliceOf(end).Event })
+		q.breaks = adbreaks.FromVersion8(ch.shown.next(), ch.shown.nextDate, *q.open, end, q.elapsedMs, posted)
 	}
 	q.v8Cues, q.posts = v8Cues{}, slices.DeleteFunc(q.posts, post.isPlannedEnd)
 	for i := range q.posts {

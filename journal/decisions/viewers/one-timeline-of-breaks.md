@@ -59,7 +59,7 @@ All were weighed by reading, and only the chosen ones were built.
 | A gap that is shown had the nominal length | A switch makes short ones |
 | A source's timestamps are its encoder's | A wrap or a repair moves them. That had moved items too |
 
-A tester then found four more. One section can end a break and start a deeper one, so it is up to three marks. A standby's video overlaps the primary's, so its copies of marks are up to 3 s later, and are given the times of those that they copy. A long break's start can be sent again over two minutes after its time. A break of version 8 has no known depth.
+A tester then found four more. One section can end a break and start a deeper one, so it is up to three marks. A standby's video overlaps the primary's, so its copies of marks are up to 3 s later, and are given the times of those that they copy. A long break's start can be sent again over two minutes after its time. A break of version 8 has no known depth, date or earlier events. My first cure for the standby also made a second end with one event of its own a repeat of the first, which the same tester caught.
 
 ## What is left
 

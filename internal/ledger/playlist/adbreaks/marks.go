@@ -80,6 +80,9 @@ func (e *event) isRepeatedBy(m *mark) bool {
 	return m.AtMs < e.untilMs || !e.ended && e.sum == crc32.ChecksumIEEE(m.Data) && m.AtMs < e.heardMs+repeatsWithinMs
 }
 
+// isOnlyAnEnd reports whether it stands for an end that had an event of its own, and so has had no start's section.
+func (e *event) isOnlyAnEnd() bool { return e.sum == 0 }
+
 // wasEndedBy reports whether an end has come before. The next break may have begun with the same event since.
 func (e *event) wasEndedBy(m *mark) bool {
 	return e.ended && e.id == m.Event && max(m.AtMs-e.untilMs, e.untilMs-m.AtMs) < momentMs/2
@@ -154,22 +157,22 @@ func (t *Timeline) retract(m *mark) {
 // alignCopy gives a standby's mark the time of the last encoder's copy, if that was due by the switch. Their videos overlap, so its own is later.
 func (t *Timeline) alignCopy(m *mark, switchMs int64) {
 	later := mostOverlapMs
-	consider := func(id uint32, kind proof.CueKind, atMs int64) {
-		if by := m.AtMs - atMs; id == m.Event && kind == m.Kind && atMs < switchMs+momentMs && by > -momentMs && max(by, -by) < max(later, -later) {
+	consider := func(id uint32, kind proof.CueKind, plannedMs uint32, atMs int64) {
+		sameLength := m.Kind == proof.BreakEnd || m.PlannedMs == plannedMs
+		// An immediate start of another length gives the time that is left. A standby may number its events itself.
+		isCopy := id == m.Event && (sameLength || !m.Immediate) || sameLength && m.AtMs < switchMs+momentMs
+		if by := m.AtMs - atMs; isCopy && kind == m.Kind && atMs < switchMs+momentMs && by > -momentMs && max(by, -by) < max(later, -later) {
 			later = by
 		}
 	}
 	for _, e := range t.events {
-		if !m.Immediate || m.PlannedMs == e.plannedMs { // Otherwise it gives the time that is left.
-			consider(e.id, proof.BreakStart, e.atMs)
-		}
-		if e.ended {
-			consider(e.id, proof.BreakEnd, e.untilMs)
+		if consider(e.id, proof.BreakStart, e.plannedMs, e.atMs); e.ended {
+			consider(e.id, proof.BreakEnd, 0, e.untilMs)
 		}
 	}
 	for _, w := range t.waiting {
-		if w.broadcast < m.broadcast && (!m.Immediate || m.PlannedMs == w.PlannedMs) {
-			consider(w.Event, w.Kind, w.AtMs)
+		if w.broadcast < m.broadcast {
+			consider(w.Event, w.Kind, w.PlannedMs, w.AtMs)
 		}
 	}
 	if later < mostOverlapMs && m.SentMs < switchMs+mostOverlapMs {
@@ -187,9 +190,13 @@ func (t *Timeline) apply(m mark) {
 	if m.Kind == proof.BreakEnd && slices.ContainsFunc(t.events, func(e event) bool { return e.wasEndedBy(&m) }) {
 		return
 	}
+	if m.Kind == proof.BreakEnd && t.current.depth == unknownDepth && m.AtMs < -momentMs {
+		return // Version 8 has had it.
+	}
 	t.events = slices.Clone(t.events)
 	for i := len(t.events) - 1; i >= 0; i-- {
 		switch e := &t.events[i]; {
+		case e.isOnlyAnEnd() && (m.Kind != proof.BreakEnd || m.AtMs >= e.untilMs+repeatsWithinMs): // Every end may have that event.
 		case m.Kind == proof.BreakStart && e.isRepeatedBy(&m):
 			t.repeat(e, &m)
 			return
@@ -228,6 +235,9 @@ func (t *Timeline) apply(m mark) {
 
 // repeat takes another start of an event. One with another section can correct its length, or give the time that is left.
 func (t *Timeline) repeat(e *event, m *mark) {
+	if e.current && t.current.depth == unknownDepth {
+		t.current.depth = m.Depth
+	}
 	if m.SentMs < e.heardMs {
 		return // Two for one time may be applied in either order.
 	}

@@ -36,12 +36,15 @@ func TimelineOf(m *pb.BreakTimeline) *Timeline {
 	}
 }
 
-// FromVersion8 returns a timeline at that position, within a break of which only the planned end was kept.
-func FromVersion8(next proof.Position, name cues.Break, plannedEnd proof.Cue, elapsedMs uint64) *Timeline {
+// unknownDepth is that of a break of version 8, until its encoder's start comes again. Any end closes it meanwhile.
+const unknownDepth = math.MaxUint8
+
+// FromVersion8 returns a timeline at that position and date, within a break of which only the planned end was kept.
+func FromVersion8(next proof.Position, unixMs uint64, name cues.Break, plannedEnd proof.Cue, elapsedMs uint64, posted bool) *Timeline {
 	start := cues.BreakStart(cues.SpliceOf(plannedEnd).Event, plannedEnd.PlannedMs%cues.UnplannedMs)
 	t := New(next)
-	t.begin(newMark(proof.BreakMark{Cue: start, AtMs: -int64(elapsedMs), SentMs: -int64(elapsedMs)}, 0))
-	t.current.depth = math.MaxUint8 // It is not known, so any end must close it.
+	t.begin(newMark(proof.BreakMark{Cue: start, AtMs: -int64(elapsedMs), SentMs: -proof.MaxMarkMs}, 0))
+	t.signedMs, t.current.depth, t.current.posted = unixMs, unknownDepth, posted
 	if t.current.phase, t.current.name = open, name; elapsedMs >= cues.UnplannedMs {
 		t.endCurrent(0)
 	}

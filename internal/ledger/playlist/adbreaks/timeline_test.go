@@ -82,6 +82,7 @@ func TestWhereBreaksStartAndEnd(t *testing.T) {
 		"by its length":           {"......", "-111)--", []message{{0, 2900, start(1, 6000)}}},
 		"shorter than a segment":  {"....", "-1)--", []message{{0, 2100, start(1, 300)}}},
 		"an end of a new event":   {"......", "-11)---", []message{{0, 2000, start(1, 0)}, {4000, 6000, end(2)}}},
+		"two ends of one event":   {".........", "-1)---22)--", []message{{0, 2000, start(1, 0)}, {3000, 4000, end(0)}, {9000, 10_000, start(2, 0)}, {13_000, 14_000, end(0)}}},
 		"a stray end":             {"....", "----", []message{{0, 2000, end(1)}}},
 		"back to back":            {".......", "-11)222)-", []message{{0, 2000, start(1, 4000)}, {2500, 6000, start(2, 6000)}, {5000, 6040, end(1)}}},
 		"back to back, one event": {".......", "-11)11)--", []message{{0, 2000, start(1, 0)}, {2500, 6000, start(1, 4000)}, {5000, 6000, end(1)}}},
@@ -121,9 +122,10 @@ func TestAStandbysCopiesOfMarksChangeNothing(t *testing.T) {
 		"an end of a new event": {{0, 4000, start(1, 0)}, {5000, 10_000, end(3)}, {6000, 10_000, start(2, 8000)}},
 	} {
 		want := play(t, "...........", messages, 0)
-		for _, overlapMs := range []int{300, 1300, 2900} {
+		for i, overlapMs := range []int{300, 1300, 2900, 300, 1300, 2900} {
 			both := slices.Clone(messages)
 			for _, m := range messages {
+				m.Event += uint32(i / 3 * 100) // It may number its events itself.
 				both = append(both, message{m.sent + overlapMs, m.at + overlapMs, m.Splice})
 			}
 			assert.Equal(t, want, play(t, "......b....", both, len(messages)), "%s, %d ms later", name, overlapMs)
@@ -131,9 +133,28 @@ func TestAStandbysCopiesOfMarksChangeNothing(t *testing.T) {
 	}
 }
 
-func TestAnyEndClosesABreakOfVersion8(t *testing.T) {
-	line := adbreaks.FromVersion8(5, cues.Break{Position: 1}, cues.PlannedEnd(cues.BreakStart(1, 0)), 8000)
-	own := proof.Cue{Kind: proof.BreakEnd, Data: typed(0x30, end(2)).Section()}
-	line.Hear([]proof.BreakMark{{ID: 1, Cue: own}}, adbreaks.Source{Position: 5}, nil)
-	require.Equal(t, []proof.Cue{own}, line.Due([]adbreaks.Segment{{Position: 5, DurationMs: 2000}}, 0))
+// Its source repeats marks that version 8 has dealt with.
+func TestABreakOfVersion8EndsWhenItShould(t *testing.T) {
+	mark := func(atMs int64, s samples.Splice) proof.BreakMark {
+		s.At = new(mpegts.Time(1e6 + atMs))
+		read, err := cues.ReadMarks(s.Section())
+		require.NoError(t, err)
+		return proof.BreakMark{ID: uint64(atMs)*8 + uint64(read[0].Kind), Cue: read[0].Cue, AtMs: atMs, SentMs: atMs - 100}
+	}
+	for name, c := range map[string]struct {
+		posted, ends bool
+		absenceMs    uint64
+		marks        []proof.BreakMark
+	}{
+		"any end":         {ends: true, marks: []proof.BreakMark{mark(0, typed(0x30, end(2)))}},
+		"a call's":        {posted: true, marks: []proof.BreakMark{mark(0, end(2))}},
+		"the last's end":  {marks: []proof.BreakMark{mark(-14_000, start(1, 0)), mark(-8000, end(1)), mark(-8000, start(1, 20_000))}},
+		"an ad within it": {marks: []proof.BreakMark{mark(-8000, typed(0x34, start(1, 20_000))), mark(0, typed(0x30, start(2, 4000)))}},
+		"an absence":      {ends: true, absenceMs: 15_000},
+	} {
+		line := adbreaks.FromVersion8(5, 1e12, cues.Break{Position: 1}, cues.PlannedEnd(cues.BreakStart(1, 20_000)), 8000, c.posted)
+		line.Hear(c.marks, adbreaks.Source{Position: 5}, nil)
+		due := line.Due([]adbreaks.Segment{{Position: 5, DurationMs: 2000, Discontinuity: true, SignedMs: 1e12 + c.absenceMs}}, 0)
+		assert.Equal(t, c.ends, len(due) > 0, name)
+	}
 }
