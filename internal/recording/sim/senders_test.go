@@ -105,6 +105,8 @@ type route struct {
 	hosts  []*host
 	roams  bool
 	folder string
+	// firstPiece sets its first number and timestamps.
+	firstPiece int
 }
 
 func (s *sender) drawRoute() route {
@@ -113,7 +115,7 @@ func (s *sender) drawRoute() route {
 		hosts = s.cells[1-s.home().number].gateways
 	}
 	first := s.below(len(hosts))
-	r := route{slices.Concat(hosts[first:], hosts[:first]), s.oneIn(4), pick(s.world, "", fmt.Sprintf("@%d/", s.number))}
+	r := route{hosts: slices.Concat(hosts[first:], hosts[:first]), roams: s.oneIn(4), folder: pick(s.world, "", fmt.Sprintf("@%d/", s.number))}
 	if s.kind == impatientUploader && hosts[0].cell != s.home() {
 		r.hosts = slices.Insert(r.hosts, 1, s.home().gateways[0])
 	}
@@ -123,7 +125,7 @@ func (s *sender) drawRoute() route {
 func (s *sender) upload(r route) {
 	set(s.world, &s.isNameless, r.folder == "")
 	s.tell("%s sends to %s under %q; to each in turn: %t", s, r.hosts[0].name, r.folder, r.roams)
-	for index, first := 0, 0; !read(s.world, &s.stops); index++ {
+	for index, first := r.firstPiece, 0; !read(s.world, &s.stops); index++ {
 		data, frames := s.piece(index)
 		time.Sleep(pieceLength)
 		var made []*frame

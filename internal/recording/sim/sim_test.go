@@ -158,6 +158,16 @@ func TestNoUploadIsLostWithAGatewayThatDiesInAnOutage(t *testing.T) {
 	}
 }
 
+func TestAnEndCostsNoUploadsOfALaterSenderWhoseTimestampsBeginHigh(t *testing.T) {
+	if knownbug.Fails(t, lost) {
+		return
+	}
+	p := newPlayer(t)
+	for name := range lateTimestamps {
+		p.keepsEveryFrame(t, name, 1)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	p := newPlayer(t)
 	first := slices.Collect(p.playSeeds(t, anything, max(*seeds/6, 2)))

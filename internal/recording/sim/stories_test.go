@@ -69,11 +69,9 @@ var stories = map[string]plan{
 		defer w.uploadTo(retryingUploader, "@0/", w.home().gateways...)()
 		time.Sleep(9 * time.Second)
 		orders[2](w)
-		time.Sleep(40 * time.Second)
-		time.AfterFunc(time.Second, func() { w.kill(w.home().gateways[0].gateway()) })
-		w.cellOutage(time.Minute)
-		time.Sleep(calm)
+		w.loseFirstGatewayInAnOutage()
 	}},
+	"an uploader begins at one hour, under a new key": {cells: 1, story: func(w *world) { w.beginAtOneHourAfter(orders[1]) }},
 	"an uploader tries again in the channel's own cell": {cells: 2, story: func(w *world) {
 		defer w.uploadTo(impatientUploader, "@0/", w.cells[0].gateways[0], w.home().gateways[0])()
 		time.Sleep(10 * time.Second)
@@ -115,7 +113,7 @@ var stories = map[string]plan{
 		time.Sleep(2 * calm)
 	}},
 	"a channel is suspended for a moment as an outage ends": {cells: 1, story: func(w *world) {
-		s, done := w.startSenderBy(uploader, func(*sender) route { return route{w.home().gateways, true, "@0/"} })
+		s, done := w.startSenderBy(uploader, func(*sender) route { return route{hosts: w.home().gateways, roams: true, folder: "@0/"} })
 		time.Sleep(9 * time.Second)
 		w.cellOutage(w.between(20*time.Second, 22*time.Second))
 		given := w.give("suspend", &v1.UpdateChannelRequest{Suspended: new(true)})
@@ -134,6 +132,28 @@ var stories = map[string]plan{
 		w.pauseGateway(paused.gateway(), 20*time.Second)
 		time.Sleep(calm)
 	}},
+}
+
+// loseFirstGatewayInAnOutage comes once the sender has surely been listed since any order.
+func (w *world) loseFirstGatewayInAnOutage() {
+	time.Sleep(40 * time.Second)
+	time.AfterFunc(time.Second, func() { w.kill(w.home().gateways[0].gateway()) })
+	w.cellOutage(time.Minute)
+	time.Sleep(calm)
+}
+
+func (w *world) beginAtOneHourAfter(order func(*world) bool) {
+	order(w)
+	time.Sleep(5 * time.Second)
+	s, done := w.startSenderBy(retryingUploader, func(*sender) route { return route{hosts: w.home().gateways, folder: "@0/", firstPiece: 1800} })
+	w.loseFirstGatewayInAnOutage()
+	s.stop()
+	done()
+}
+
+// lateTimestamps still loses the outage's files.
+var lateTimestamps = map[string]plan{
+	"an uploader begins at one hour, after an end": {cells: 1, story: func(w *world) { w.beginAtOneHourAfter(orders[0]) }},
 }
 
 // deathsInAnOutage still lose what the gateway was holding.
@@ -157,7 +177,7 @@ func (w *world) dieLateInAnOutage(beginsBefore bool) {
 }
 
 func planNamed(name string) plan {
-	for _, some := range []map[string]plan{stories, deathsInAnOutage} {
+	for _, some := range []map[string]plan{stories, lateTimestamps, deathsInAnOutage} {
 		if p, has := some[name]; has {
 			return p
 		}

@@ -12,8 +12,8 @@
 I first thought of moving a sender's date up to the `resume`, at the gateway. That would also have lifted any `end` from before the suspension.
 
 **Left.** After an `end`, a new uploader whose timestamps or numbers begin high still seems to be from before it, at a gateway that has neither seen it listed nor can ask the ledger. Only the playlist group knows which ids were ended.
-The cure is to put the uploader's id in each source's header and in the history of broadcasts, so that a recorder can match them.
+The cure is to put the uploader's id in each source's header and in the history of broadcasts, so that a recorder can match them. `TestAnEndCostsNoUploadsOfALaterSenderWhoseTimestampsBeginHigh` is marked.
 
-**Tests.** `TestAnUploaderThatHasThePresentKeyDidNotBeginBeforeIt`, `TestOnlyAnUploaderOutlastsASuspension`, and the simulation's story "an uploader that was suspended comes to a new gateway in an outage". The outside test now loses none.
+**Tests.** `TestAnUploaderThatHasThePresentKeyDidNotBeginBeforeIt`, `TestOnlyAnUploaderOutlastsASuspension`, and the simulation's story "an uploader that was suspended comes to a new gateway in an outage", with the one after it. The outside test now loses none.
 
 **Cost.** One hash of the key for each kept upload of a channel that has had a new key.
