@@ -156,7 +156,8 @@ func (s *Setter) queueing(now time.Time, r Reading) (shortest, usual time.Durati
 	if r.Busy < fullBusy {
 		return 0, 0
 	}
-	return waits[0] - floor, waits[len(waits)/2] - floor
+	usual = waits[len(waits)/2] - floor
+	return max(waits[0]-floor, usual/2), usual // Even in a collapse, some entry is lucky.
 }
 
 // inOrder adds the channels that were refused and have been off air since. Or the first rise would let them all back in at once.

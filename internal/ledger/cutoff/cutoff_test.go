@@ -105,6 +105,15 @@ func TestANodeThatKeepsUpByLargerBatchesIsTrimmedBeforeItCollapses(t *testing.T)
 	require.Equal(t, 1000, n.play([2]time.Duration{47, 100}, [2]time.Duration{29, 58}), "a full CPU hides its room")
 }
 
+func TestACollapseIsCutThoughSomeEntriesAreQuick(t *testing.T) {
+	n := newNode(240)
+	for range 10 {
+		n.now = n.now.Add(Interval)
+		n.Step(n.now, Reading{[]time.Duration{200 * time.Millisecond, time.Second, 2 * time.Second}, 0, 1}, func() []rank.Rank { return slices.Clone(n.onAir) })
+	}
+	require.Equal(t, leastKept, countKept(n.onAir, n.cutOff))
+}
+
 func TestATenantsFloodOfNewChannelsIsRefusedBeforeAnyOlderOne(t *testing.T) {
 	n := newNode(200)
 	for i := range 2000 {

@@ -27,14 +27,18 @@ type shedder struct {
 	// current is the node's own, and heard the one that a gateway last said that it has.
 	current, heard atomic.Pointer[rank.CutOff]
 
+	// polls counts Run's since the last step, and late says that it missed many before that.
+	polls atomic.Int64
+	late  atomic.Bool
+
 	mu      sync.Mutex
 	reading cutoff.Reading
+	// leadsSince is zero while the node leads no group.
+	leadsSince time.Time
 
-	// These are for Run alone. late says that the node has lately missed polls.
-	setter          cutoff.Setter
-	leading, late   bool
-	polls           int
-	stepped, forgot time.Time
+	// These are for stepCutOff alone. resumed is the leadsSince that the setter knows.
+	setter           cutoff.Setter
+	stepped, resumed time.Time
 }
 
 func orNone(p *atomic.Pointer[rank.CutOff]) rank.CutOff {
@@ -58,48 +62,56 @@ func (sh *shedder) noteEntry(wait time.Duration, commands []*pb.Command, results
 	}
 }
 
-func (sh *shedder) takeReading() (r cutoff.Reading) {
+func (sh *shedder) takeReading() (r cutoff.Reading, leadsSince time.Time) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	r, sh.reading = sh.reading, cutoff.Reading{}
-	return r
+	return r, sh.leadsSince
 }
 
-// pollCutOff is called at each poll, and returns the cut-off for a heartbeat.
-func (s *Server) pollCutOff(now time.Time, leading bool) rank.CutOff {
-	sh := &s.shedder
-	sh.polls++
-	switch elapsed := now.Sub(sh.stepped); {
-	case leading != sh.leading:
+// poll is called at each of Run's, and returns the cut-off for a heartbeat.
+func (sh *shedder) poll(leading bool) rank.CutOff {
+	sh.polls.Add(1)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	switch led := !sh.leadsSince.IsZero(); {
+	case leading && !led:
 		// A new leader is likely as short as the last, and has all that was open to work through.
-		var inherited rank.CutOff
-		if sh.leading = leading; leading {
-			inherited = orNone(&sh.heard)
-		}
-		sh.setter.Resume(now, inherited)
-		sh.publish(inherited)
-		sh.takeReading()
-		sh.polls, sh.stepped = 0, now
-	case elapsed >= cutoff.Interval:
-		sh.late = float64(sh.polls) < leastPolls*float64(elapsed/pollInterval)
-		if sh.polls, sh.stepped = 0, now; !leading {
-			break
-		}
-		r := sh.takeReading()
-		if r.Busy = s.node.Busy(); sh.late {
-			r.Busy = 1
-		}
-		sh.publish(sh.setter.Step(now, r, s.ranksOnAir))
-	}
-	if now.Sub(sh.forgot) >= forgetPrioritiesEvery {
-		sh.forgot = now
-		for _, g := range s.groups {
-			g.forgetPriorities()
-		}
+		sh.leadsSince, sh.reading = time.Now(), cutoff.Reading{}
+		sh.publish(orNone(&sh.heard))
+	case led && !leading:
+		sh.leadsSince = time.Time{}
+		sh.publish(rank.CutOff{})
 	}
 	return sh.cutOff()
 }
 
+// stepCutOff has a goroutine of its own. On a starved node it waits seconds for its locks, and gateways would take so late a heartbeat for an outage.
+func (s *Server) stepCutOff() {
+	sh, now := &s.shedder, time.Now()
+	sh.late.Store(float64(sh.polls.Swap(0)) < leastPolls*float64(now.Sub(sh.stepped)/pollInterval))
+	sh.stepped = now
+	r, since := sh.takeReading()
+	if since.IsZero() {
+		return
+	}
+	if !since.Equal(sh.resumed) { // Its first reading is of less than a step.
+		sh.resumed = since
+		sh.setter.Resume(now, sh.cutOff())
+		return
+	}
+	if r.Busy = s.node.Busy(); sh.late.Load() {
+		r.Busy = 1
+	}
+	cutOff := sh.setter.Step(now, r, s.ranksOnAir)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.leadsSince.Equal(since) {
+		sh.publish(cutOff)
+	}
+}
+
+// publish needs sh.mu.
 func (sh *shedder) publish(cutOff rank.CutOff) {
 	switch was := sh.cutOff(); {
 	case cutOff.IsSet() && !was.IsSet():
@@ -137,6 +149,12 @@ func (g *hosted) takePriority(cmd *pb.Command) (priority int32) {
 		g.priorities.Delete(cmd.Channel)
 	}
 	return priority
+}
+
+func (s *Server) forgetPriorities() {
+	for _, g := range s.groups {
+		g.forgetPriorities()
+	}
 }
 
 func (g *hosted) forgetPriorities() {

@@ -1,16 +1,20 @@
 package playlink
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/cutoff"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/rank"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -75,7 +79,36 @@ func TestADecisionThatEndsAsAGapIsNotCountedAsListed(t *testing.T) {
 	decide := &pb.Command{Op: &pb.Command_Decide{Decide: new(pb.Decide)}}
 	listed, gap := &playview.Entry{DurationMs: 2000, Listing: listingBy("a")}, &playview.Entry{DurationMs: 2000}
 	sh.noteEntry(time.Second, []*pb.Command{decide, decide}, []playlist.Result{{Entry: listed}, {Entry: gap}})
-	require.Equal(t, 2*time.Second, sh.takeReading().Listed)
+	require.Equal(t, 2*time.Second, sh.reading.Listed)
+}
+
+// A lockedNode leads, and keeps whoever asks how busy it is waiting.
+type lockedNode struct {
+	Node
+	unlocked <-chan struct{}
+}
+
+func (n lockedNode) Busy() float64 { <-n.unlocked; return 1 }
+
+func (lockedNode) BeforeBatch(func() int) {}
+
+func (lockedNode) SetReach(int) {}
+
+func (lockedNode) Status(raft.GroupID) (s raft.Status) {
+	s.Leading, s.Serving, s.Term = true, true, 1
+	return s
+}
+
+func TestHeartbeatsDoNotWaitForTheCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewServer(&identity.Network{PlaylistGroups: 1})
+		var polls atomic.Int64
+		s.LastRestore = func() *Restore { polls.Add(1); return new(Restore) }
+		s.Attach(lockedNode{unlocked: t.Context().Done()})
+		go func() { _ = s.Run(t.Context()) }()
+		time.Sleep(500*pollInterval + time.Millisecond)
+		require.EqualValues(t, 500, polls.Load())
+	})
 }
 
 func TestALeaderWithCPUToSpareDropsTheCutOffThatItInherits(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cutoff"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -87,6 +88,8 @@ type Server struct {
 	// byClock has each gateway's links. It can have several: by two addresses, or an old one that has not been seen to close.
 	byClock map[uint64][]*gatewayLink
 	pauses  pause.Clock
+	// reach is what the node was last told.
+	reach int
 }
 
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
@@ -165,6 +168,9 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.writeBatcher.run(ctx) })
 	running.Go(func() { pace.Repeat(ctx, playlist.AskForSlatesEvery, s.findSlateless) })
 	running.Go(func() { pace.Repeat(ctx, playlist.AskForSlatesEvery, s.holdWindows) })
+	s.shedder.stepped = time.Now()
+	running.Go(func() { pace.Repeat(ctx, cutoff.Interval, s.stepCutOff) })
+	running.Go(func() { pace.Repeat(ctx, forgetPrioritiesEvery, s.forgetPriorities) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last heartbeat
@@ -176,7 +182,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.restore.Store(s.LastRestore())
 		b := s.heartbeat()
-		b.CutOff = s.pollCutOff(time.Now(), b.leads())
+		b.CutOff = s.shedder.poll(b.leads())
 		s.mu.Lock()
 		// A follower that seldom asks for echoes cannot tell how long a gateway has been silent.
 		if s.pauses.Tick(time.Now()); interval > heartbeatInterval {
@@ -238,7 +244,7 @@ func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
 	interval = min(max(time.Duration(len(s.links))*time.Second/followerBeatsPerSecond, heartbeatInterval), longestFollowerBeat)
-	if s.shedder.late {
+	if s.shedder.late.Load() {
 		interval = longestFollowerBeat // Its CPU is better spent on its leader's entries.
 	}
 	inTouch := 0
@@ -251,7 +257,10 @@ func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 		b.Grace, b.Mark = l.grace(), s.markFor(l.clock, least, gateways)
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
-	s.node.SetReach(inTouch)
+	if inTouch != s.reach { // The node's lock can be long in coming.
+		s.reach = inTouch
+		s.node.SetReach(inTouch)
+	}
 	if s.writeBatcher.deliver(); b.leads() {
 		return heartbeatInterval
 	}

@@ -32,13 +32,17 @@ At that wait gateways lose their leases, give their leader up every few seconds,
 | Back-off | Workers' polls, lists of disputes, viewers' counts and the history wait one usual gap for each 25 ms by which two answers in a row were slower than the quickest, up to four. A follower that misses its own timer sends heartbeats every 500 ms. This is "decisions first": Go has no priorities, but each of these callers has one call open |
 | Trim | A median wait of over 450 ms, well above the shortest, refuses 15% of the channels, at most every 4.5 s. No channel comes back while the median is over 300 ms |
 | Rise | A node whose CPU is full and whose median is under 150 ms lets 12% more in at each step, and not 5% |
-| Gaps | A decision that ends as a gap no longer counts as listed. That is the likely cause of the new leader that never cut, though no run here had one |
+| Gaps | A decision that ends as a gap no longer counts as listed. A ledger that made only gaps had seemed to keep up |
+| Lucky entries | The shortest wait counts as at least half of the median. A new leader listed next to nothing for 20 s and was only trimmed, because one quick entry every few steps ended its queue |
+| Heartbeats | The cut-off has a goroutine of its own. Its locks had held up the loop that sends heartbeats for 2 to 7 s, and gateways take 2.5 s for an outage |
 
 `TestPollsLeaveAServerThatLosesItsCPUQuickEnoughForUrgentCalls` is the model of the first: its median wait is 1,060 ms with fixed gaps. `TestANodeThatKeepsUpByLargerBatchesIsTrimmedBeforeItCollapses` plays the steps of two real runs.
 
+`TestACollapseIsCutThoughSomeEntriesAreQuick`, `TestHeartbeatsDoNotWaitForTheCutOff` and `TestADecisionThatEndsAsAGapIsNotCountedAsListed` have the last three.
+
 ## Results
 
-A third less CPU for 22 s, on 32 quiet cores, with eight such networks at once. Each cell has three runs: the channels that were whole in a mean 2 s from 5 s in, and in brackets those that were whole throughout. That build trimmed every 2 s, and whatever the spread of its waits.
+A third less CPU for 22 s, on 32 quiet cores, with eight such networks at once. Each cell has three runs: the channels that were whole in a mean 2 s from 5 s in, and in brackets those that were whole throughout. That build lacked the last two changes, and trimmed every 2 s, whatever the spread of its waits.
 
 | Gateways; channels | Share of the core | Before | After |
 |---|---|---|---|
@@ -52,6 +56,14 @@ A third less CPU for 22 s, on 32 quiet cores, with eight such networks at once. 
 
 All audits were clean. Runs differ by more than the builds do, so only the sum says much, and no change was judged by itself. Under about 0.09 of a core, these three nodes are late with no channels to speak of.
 
+`many-gateways`, with all of the changes, in turn on 32 cores. Its ledger had no CPU to spare on that machine, and **it was whole in no run**. All audits were clean.
+
+| Of 45,000 segments | Before | After |
+|---|---|---|
+| Gaps | 18,554; 4,466; 26,275 | 51; 3,539; 7,815 |
+| Refused | 8,497; 14,697; 950 | 4,199; 21,686; 19,219 |
+| Incomplete in all | 27,427; 20,021; 27,669 | 4,592; 26,093; 27,286 |
+
 The model whose batches save nothing pays a little. With a third less CPU it keeps 0.79 to 0.89 of what fits, against 0.84 to 0.91, and with a tenth less it is unchanged.
 
 ## What failed
@@ -61,10 +73,13 @@ The model whose batches save nothing pays a little. With a third less CPU it kee
 | A trim every 2 s | A trim takes 4 s to show, so there were always two. The model kept 0.80 in place of 0.92 |
 | A rise of 25% a step, and doubling after waits of under 100 ms | Refused senders take 2 s to return, so it overshot and was late again, in two runs of three. Doubling now needs waits of under 25 ms |
 | Under a cut-off, excuse no stall | A pause of the leader then cuts to 20 channels |
+| [Raw socket calls](polls-back-off.raw-calls.patch), so that a thread which loses its core in one keeps its place in Go's scheduler | No gain in two pairs of runs, and the monitor thread still took 11% |
 | Judging on a shared machine | The same build kept none or most. Another program's writes to the disk alone made a full node cut to 20 |
 
 ## What is left
 
+- A ledger that goes from a whole core to 0.12 of one at once usually changes its leader in the first second, and then keeps no channel whole.
+- Gateways list the disputes of any follower that is 375 ms late. With 100 of them, that is probably over 100 calls a second.
 - A collapse that begins with a stall of 2.5 s is cut only 10 s later.
 - After a pause, gateways send their oldest segments first, and a ledger with a wait of 1 s makes gaps of all of them for up to 10 s.
 - Gap reports of refused channels hold up the reads of those that are kept, since a group has one mark.
