@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/rank"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A node has channels that are numbered from the oldest. Package peers has the model in which its waits follow from its load.
@@ -67,6 +68,16 @@ func TestABacklogIsCutOnlyIfTheNodeDoesNotKeepUp(t *testing.T) {
 		require.Equal(t, 400, n.run(restartTakes, time.Second, 0, 1))
 		require.Equal(t, keeps, n.run(waves+time.Second, time.Second, lists, 1))
 	}
+}
+
+func TestACollapseThatBeginsWithAStallIsCutAsSoonAsAnyOther(t *testing.T) {
+	const symptom = "nobody was refused"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := newNode(400)
+	n.now = n.now.Add(stallWait)
+	require.Less(t, n.run(5*time.Second, 2*time.Second, 0, 1), 400, symptom)
 }
 
 func TestChannelsThatWentOffAirComeBackAShareAtATime(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestClaimsThatALeaderlessNodeRefusesBindAtOnceUnlessTheirGatewayIsRevoked(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // On several threads, two simulated timers that fire at once can crash the race detector.
 	for _, revoked := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			leading, apart := &host{dir: t.TempDir()}, &host{dir: t.TempDir()}

@@ -2,6 +2,7 @@ package pace_test
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -24,6 +25,7 @@ func TestOnlyAnswersThatStaySlowerThanTheyWereWidenAGap(t *testing.T) {
 
 // Callers with a fixed gap slow down only once their wait is as long as that. So does everything else that the server does.
 func TestPollsLeaveAServerThatLosesItsCPUQuickEnoughForUrgentCalls(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // On several threads, two simulated timers that fire at once can crash the race detector.
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		cpu, shortFrom := make(chan struct{}, 1), time.Now().Add(10*time.Second)
