@@ -117,10 +117,10 @@ func (p *Pipeline) passOnCues(source *fleet.Source, lastMark uint64) {
 	}
 }
 
-// passOnRefused is passOnCues for a segment that this gateway was unavailable for. An uploader is told so, and may send its file again for another position.
+// passOnRefused is passOnCues for a segment that this gateway was unavailable for. Its position is not given to another.
 func (p *Pipeline) passOnRefused(in *ingest.Segment) {
 	end, h := in.Stream.Snapshot(), &in.Header
-	if end.Trailer == nil || cues.Find(proof.CuesOfSource(end.Data), proof.Metadata) == nil || in.UploadPart() != nil {
+	if end.Trailer == nil || cues.Find(proof.CuesOfSource(end.Data), proof.Metadata) == nil {
 		return
 	}
 	channel, err := p.channel(h.Channel, in.Delegated)

@@ -65,7 +65,7 @@ A tester then found four more. One section can end a break and start a deeper on
 
 - A recording that loses the segment with a break's end has none. So does a break that is open at a restore.
 - An item is missing from a rendition that is withdrawn, or missing for over 30 s. One in video that a switch shows twice is listed twice.
-- An encoder's items are lost with a segment that is refused for room or funds, with an upload that fails, and in an outage of over a minute. An uploader's item that is dated past its file's end is lost if its gateway stops just then.
+- An encoder's items are lost with a segment that is refused for room or funds, with an upload that never gets a position, and in an outage of over a minute. An uploader's item that is dated past its file's end is lost if its gateway stops just then.
 - `verify` cannot require an encoder's own end after an absence of over 10 s, since version 8 could have forgotten the break by then.
 
 ## Versions

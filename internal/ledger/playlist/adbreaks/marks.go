@@ -196,7 +196,11 @@ func (t *Timeline) apply(m mark) {
 	t.events = slices.Clone(t.events)
 	for i := len(t.events) - 1; i >= 0; i-- {
 		switch e := &t.events[i]; {
-		case e.isOnlyAnEnd() && (m.Kind != proof.BreakEnd || m.AtMs >= e.untilMs+repeatsWithinMs): // Every end may have that event.
+		case e.isOnlyAnEnd():
+			// Every end may have that event. An immediate one may be a repeat, but a break with no length would never end if it was not.
+			if m.Kind == proof.BreakEnd && m.Event == e.id && m.Immediate && m.AtMs < e.untilMs+repeatsWithinMs && t.current.untilMs != never {
+				return
+			}
 		case m.Kind == proof.BreakStart && e.isRepeatedBy(&m):
 			t.repeat(e, &m)
 			return

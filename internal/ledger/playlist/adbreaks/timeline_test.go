@@ -83,6 +83,7 @@ func TestWhereBreaksStartAndEnd(t *testing.T) {
 		"shorter than a segment":  {"....", "-1)--", []message{{0, 2100, start(1, 300)}}},
 		"an end of a new event":   {"......", "-11)---", []message{{0, 2000, start(1, 0)}, {4000, 6000, end(2)}}},
 		"two ends of one event":   {".........", "-1)---22)--", []message{{0, 2000, start(1, 0)}, {3000, 4000, end(0)}, {9000, 10_000, start(2, 0)}, {13_000, 14_000, end(0)}}},
+		"two such ends, close by": {"......", "-1)2)---", []message{{0, 2000, start(1, 0)}, {3000, 4000, end(0)}, {3000, 4000, start(2, 0)}, {5000, 6500, end(0)}}},
 		"a stray end":             {"....", "----", []message{{0, 2000, end(1)}}},
 		"back to back":            {".......", "-11)222)-", []message{{0, 2000, start(1, 4000)}, {2500, 6000, start(2, 6000)}, {5000, 6040, end(1)}}},
 		"back to back, one event": {".......", "-11)11)--", []message{{0, 2000, start(1, 0)}, {2500, 6000, start(1, 4000)}, {5000, 6000, end(1)}}},
