@@ -36,6 +36,7 @@ It also found [an older bug](../../bugs/uploads/ended-uploader-returns-by-a-late
 | 5,000 fresh ones | The same | 5 |
 | 4,000 fresh ones | After those five were fixed or explained | 9 |
 | 5,000 fresh ones | The same, with the last three exceptions below | 2. One more did not start, since players drew the same name for a temporary folder. Each now has its own |
+| 0 to 1,499, and 1,500 fresh ones | Once [an older order](../../bugs/recording/older-order-discards-an-outages-uploads.md) no longer cost uploads | 0. That is too few to show that the open cases below are gone, and none of them was worked on |
 
 So a range that has been used for fixing proves little. Always end on a new one.
 
