@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -22,8 +24,8 @@ func (c Config) FollowAddresses(ctx context.Context, files Files) {
 		return
 	}
 	learn := func() {
-		if err := c.learnAddresses(ctx, files); err != nil {
-			slog.Warn("the network file lacks some of the ledger's nodes or cells", "error", err)
+		if err := c.learnAddresses(ctx, files); err != nil && ctx.Err() == nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+			slog.Warn("the network file may lack some of the ledger's nodes or cells", "error", err)
 		}
 	}
 	learn()
@@ -45,8 +47,11 @@ func (c Config) learnAddresses(ctx context.Context, files Files) error {
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, addressesTimeout)
 	defer cancel()
-	answer, _ := ledger.Enrolment.GetAddresses(ctx, new(pb.GetAddressesRequest)) // With no answer there is nothing to add.
-	return addToFile(files.Network, answer.GetCells())
+	answer, err := ledger.Enrolment.GetAddresses(ctx, new(pb.GetAddressesRequest))
+	if err != nil {
+		return err
+	}
+	return addToFile(files.Network, answer.Cells)
 }
 
 // addToFile takes no address away, since staff may have replaced this file before the ledger's own.

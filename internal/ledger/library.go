@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"context"
+	"math"
+	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -22,9 +24,13 @@ func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (
 	if retention, err = s.readRetention(ctx, r); retention.GetOrders() == nil {
 		return retention, err
 	}
-	orders := retention.Orders
-	broadcasts, stopped, err := s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast())
-	if orders.Broadcasts = broadcasts; stopped > 0 && len(orders.StoppedUnixMs)+len(orders.SuspendedUnixMs) == 0 { // Version 8 dated an order nowhere else, and ffmpeg goes on uploading after one.
+	// Version 8 dated an end nowhere but in the history, and ffmpeg goes on uploading after one. A later suspension is there too, and is no end.
+	orders, undatedUntil := retention.Orders, int64(math.MaxInt64)
+	if len(orders.SuspendedUnixMs) > 0 {
+		undatedUntil = slices.Min(orders.SuspendedUnixMs) - playview.OffAir.Milliseconds()
+	}
+	broadcasts, stopped, err := s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast(), undatedUntil)
+	if orders.Broadcasts = broadcasts; stopped > 0 && len(orders.StoppedUnixMs) == 0 {
 		orders.StoppedUnixMs = []int64{stopped}
 	}
 	return retention, err

@@ -25,15 +25,15 @@ const (
 // ask puts a request to one link after another, and returns the first yes. It moves on when a peer refuses or
 // goes silent, but still takes a late answer, so a wrong suspicion costs only a second request.
 // The error is errRefused only if all refused.
-func ask(ctx context.Context, links []*link, patience time.Duration, requestFor func(*link) request) (answer, error) {
-	if len(links) == 0 || ctx.Err() != nil {
+func ask(ctx context.Context, q *inquiry) (answer, error) {
+	if len(q.unasked) == 0 || ctx.Err() != nil {
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
-	q := &inquiry{unasked: links, requestFor: requestFor, patience: patience, answers: make(chan answer, len(links)), failure: errRefused}
+	q.answers, q.failure = make(chan answer, len(q.unasked)), errRefused
 	poll := time.NewTicker(linkPoll)
 	defer poll.Stop()
 	for {
-		if q.leavesFullZones() || q.needsAnotherPeer() {
+		if q.placesCopy && q.leavesFullZones() || q.needsAnotherPeer() {
 			q.askNextPeer(ctx)
 		}
 		if len(q.awaited) == 0 {
@@ -59,6 +59,8 @@ func ask(ctx context.Context, links []*link, patience time.Duration, requestFor 
 type inquiry struct {
 	requestFor func(*link) request
 	patience   time.Duration
+	// placesCopy says that any peer will do, though not as well.
+	placesCopy bool
 	answers    chan answer
 	// awaited holds the peers that have been asked, and have not answered.
 	unasked, awaited []*link
@@ -83,11 +85,12 @@ func (q *inquiry) leavesFullZones() bool {
 	if len(q.awaited) == 0 || time.Since(q.lastAskedAt) < silenceTimeout || slices.ContainsFunc(q.awaited, (*link).hasBandwidth) {
 		return false
 	}
-	at, late := slices.IndexFunc(q.unasked, (*link).hasBandwidth), q.awaited[len(q.awaited)-1]
+	isFree := func(l *link) bool { return l.hasBandwidth() && l.answering() }
+	at, late := slices.IndexFunc(q.unasked, isFree), q.awaited[len(q.awaited)-1]
 	if at < 0 || q.unasked[at].placement <= late.placement || late.ownLink.full() {
 		return false
 	}
-	preferring(q.unasked, 1, (*link).hasBandwidth)
+	preferring(q.unasked, 1, isFree)
 	return true
 }
 
@@ -156,11 +159,11 @@ type alreadySent struct {
 
 // copyTo gives seg to one of links, and tells it who has the other copy. It sends a gateway nothing that it has already.
 func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, sent alreadySent) (answer, error) {
-	return ask(ctx, links, copyPatience, func(l *link) request {
+	return ask(ctx, &inquiry{unasked: links, patience: copyPatience, placesCopy: true, requestFor: func(l *link) request {
 		r := copyRequestFor(l, seg, partner, sent)
 		sent.early.usedAt(l)
 		return r
-	})
+	}})
 }
 
 func copyRequestFor(l *link, seg *segment, partner incarnation, sent alreadySent) request {
@@ -203,7 +206,8 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 	if len(links) == 0 && allLinked {
 		return answer{}, errRefused // This gateway is the only holder.
 	}
-	a, err := ask(ctx, links, fetchPatience, func(*link) request { return request{kind: kindFetch, head: &fetchRequest{channel, hash}} })
+	requestFor := func(*link) request { return request{kind: kindFetch, head: &fetchRequest{channel, hash}} }
+	a, err := ask(ctx, &inquiry{unasked: links, patience: fetchPatience, requestFor: requestFor})
 	if errors.Is(err, errRefused) && !allLinked {
 		return a, errNoLink
 	}

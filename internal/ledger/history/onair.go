@@ -14,8 +14,8 @@ import (
 const mostOnAir = 1000
 
 // OnAir says when a channel's newest broadcasts were on air, back to a number. They are in order, and each reconnection counts as one.
-// stopped is when an order last ended one of them, or 0.
-func (s *Store) OnAir(channel *pb.Channel, from uint64) (broadcasts []*pb.ChannelOrders_Broadcast, stopped int64, _ error) {
+// stopped is when an order last ended one of them before a date, or 0.
+func (s *Store) OnAir(channel *pb.Channel, from uint64, before int64) (broadcasts []*pb.ChannelOrders_Broadcast, stopped int64, _ error) {
 	if !s.isWhole() {
 		return nil, 0, ErrCopying
 	}
@@ -37,7 +37,7 @@ func (s *Store) OnAir(channel *pb.Channel, from uint64) (broadcasts []*pb.Channe
 			if r.State.GetEndReason() != "" {
 				onAir.UntilUnixMs = r.State.HeardUnixMs
 			}
-			if r.State.GetEndReason() == "stopped" {
+			if r.State.GetEndReason() == "stopped" && onAir.UntilUnixMs < before {
 				stopped = max(stopped, onAir.UntilUnixMs)
 			}
 			broadcasts = append(broadcasts, &pb.ChannelOrders_Broadcast{Number: r.Number, OnAir: onAir})

@@ -17,7 +17,7 @@ func TestEachReconnectionIsOnAirFromItsOwnStart(t *testing.T) {
 		started(1, &pb.BroadcastRecord_Start{}), started(2, &pb.BroadcastRecord_Start{}), end,
 		started(3, &pb.BroadcastRecord_Start{CreationId: news.CreationId + 1}), started(4, &pb.BroadcastRecord_Start{Continues: 2}),
 	}, time.Now())
-	broadcasts, stopped, err := s.OnAir(news, 2)
+	broadcasts, stopped, err := s.OnAir(news, 2, 9000)
 	require.NoError(t, err)
 	require.Zero(t, stopped)
 	var got []string
@@ -29,10 +29,12 @@ func TestEachReconnectionIsOnAirFromItsOwnStart(t *testing.T) {
 	end = ended(4, 6, "stopped")
 	end.State.HeardUnixMs = 4500
 	s.Merge([]*pb.BroadcastRecord{end}, time.Now())
-	_, stopped, _ = s.OnAir(news, 0)
+	_, stopped, _ = s.OnAir(news, 0, 9000)
 	require.EqualValues(t, 4500, stopped)
+	_, stopped, _ = s.OnAir(news, 0, 4000)
+	require.Zero(t, stopped)
 
 	s.setWhole(false)
-	_, _, err = s.OnAir(news, 2)
+	_, _, err = s.OnAir(news, 2, 9000)
 	require.ErrorIs(t, err, ErrCopying)
 }
