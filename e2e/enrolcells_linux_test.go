@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,11 +18,11 @@ func TestANodeLearnsOfTheCellsAndLedgerNodesThatItsTokenLacks(t *testing.T) {
 	token, err := enrolment.ParseToken(n.enrolmentToken("old", "--role", "recorder"))
 	require.NoError(t, err)
 	today := token.Network
-	token.Network.Cells, token.Network.Ledgers = nil, today.Ledgers[:1]
+	token.Network.Cells, token.Network.Ledgers = nil, []string{today.Ledgers[0], today.Cells[0].Nodes[0]} // The second is no ledger node any more.
 	dir := t.TempDir()
 	background(t, enrolling(t, "recorder", dir, token.Text(), "late"))
 	eventually(t, "the node to learn the addresses", func() bool {
 		learnt, err := identity.LoadNetwork(filepath.Join(dir, "network.json"))
-		return err == nil && len(learnt.Cells) == 1 && len(learnt.Ledgers) == len(today.Ledgers)
+		return err == nil && len(learnt.Cells) == 1 && slices.Equal(learnt.Ledgers, today.Ledgers)
 	})
 }

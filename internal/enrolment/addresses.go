@@ -17,7 +17,7 @@ import (
 // A node that starts in an outage waits addressesTimeout for the ledger, and then does with the file that it has.
 const addressesEvery, addressesTimeout = time.Minute, 2 * time.Second
 
-// FollowAddresses adds the ledger's new nodes and cells to the network file of a node that has a token: once before it returns, and then until ctx ends.
+// FollowAddresses keeps the network file of a node that has a token in step with the ledger's: once before it returns, and then until ctx ends.
 // Nobody else may be able to change that file, as in a pod.
 func (c Config) FollowAddresses(ctx context.Context, files Files) {
 	if c.Token == "" {
@@ -25,7 +25,7 @@ func (c Config) FollowAddresses(ctx context.Context, files Files) {
 	}
 	learn := func() {
 		if err := c.learnAddresses(ctx, files); err != nil && ctx.Err() == nil && connect.CodeOf(err) != connect.CodeUnimplemented {
-			slog.Warn("the network file may lack some of the ledger's nodes or cells", "error", err)
+			slog.Warn("the network file may be out of date", "error", err)
 		}
 	}
 	learn()
@@ -42,7 +42,7 @@ func (c Config) learnAddresses(ctx context.Context, files Files) error {
 		return err
 	}
 	// A new token finds a ledger whose nodes were all replaced while this one was away.
-	addNodes(network, 0, token.Network.Ledgers)
+	network.Ledgers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(network.Ledgers, token.Network.Ledgers))))
 	ledger := client.New(network, id)
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, addressesTimeout)
@@ -51,38 +51,36 @@ func (c Config) learnAddresses(ctx context.Context, files Files) error {
 	if err != nil {
 		return err
 	}
-	return addToFile(files.Network, answer.Cells)
+	return updateFile(files.Network, answer.Cells)
 }
 
-// addToFile takes no address away, since staff may have replaced this file before the ledger's own.
-func addToFile(path string, cells []*pb.GetAddressesResponse_Cell) error {
+// updateFile leaves no replaced node in a list, since majorities are counted over it.
+// It keeps a cell that the ledger's file lacks, since staff may have replaced this one first.
+func updateFile(path string, cells []*pb.GetAddressesResponse_Cell) error {
 	network, err := identity.LoadNetwork(path)
 	if err != nil {
 		return err
 	}
-	added := false
+	changed := false
 	for _, cell := range cells {
-		added = addNodes(network, cell.Number, cell.Nodes) || added
+		if nodes := nodesOf(network, cell.Number); !slices.Equal(*nodes, cell.Nodes) {
+			*nodes, changed = cell.Nodes, true
+		}
 	}
-	if !added {
+	if !changed {
 		return nil
 	}
 	return network.Save(path)
 }
 
-func addNodes(network *identity.Network, cell uint32, addresses []string) (added bool) {
-	nodes := &network.Ledgers
-	if cell > 0 {
-		at := slices.IndexFunc(network.Cells, func(c identity.Cell) bool { return c.Number == cell })
-		if at < 0 {
-			at, network.Cells = len(network.Cells), append(network.Cells, identity.Cell{Number: cell})
-		}
-		nodes = &network.Cells[at].Nodes
+// nodesOf adds the cell if the network lacks it.
+func nodesOf(network *identity.Network, cell uint32) *[]string {
+	if cell == 0 {
+		return &network.Ledgers
 	}
-	for _, address := range addresses {
-		if !slices.Contains(*nodes, address) {
-			*nodes, added = append(*nodes, address), true
-		}
+	at := slices.IndexFunc(network.Cells, func(c identity.Cell) bool { return c.Number == cell })
+	if at < 0 {
+		at, network.Cells = len(network.Cells), append(network.Cells, identity.Cell{Number: cell})
 	}
-	return added
+	return &network.Cells[at].Nodes
 }
