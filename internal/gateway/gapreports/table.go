@@ -58,17 +58,40 @@ func (t *Table) Add(n Report) {
 		c = new(channel)
 		t.channels[n.Header.Channel] = c
 	}
-	for _, earlier := range slices.Concat(c.unacknowledged, c.acknowledged) {
-		if n.repeats(earlier) {
-			earlier.hasMedia = earlier.hasMedia || n.hasMedia && n.Header == earlier.Header
-			return
-		}
+	if earlier := c.repeatedBy(&n); earlier != nil {
+		earlier.hasMedia = earlier.hasMedia || n.addsMediaTo(earlier)
+		return
 	}
 	n.told = t.groups.Owe(n.Header.Channel, n.due())
 	if c.add(&n); !c.sending {
 		c.sending = true
 		go t.send(n.Header.Channel, c)
 	}
+}
+
+// IsNews reports whether Add would change anything. Senders and watches repeat themselves most when the gateway has no CPU to check signatures.
+func (t *Table) IsNews(n Report) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.channels[n.Header.Channel]
+	if c == nil {
+		return true
+	}
+	earlier := c.repeatedBy(&n)
+	return earlier == nil || n.addsMediaTo(earlier)
+}
+
+func (c *channel) repeatedBy(n *Report) *Report {
+	for _, earlier := range slices.Concat(c.unacknowledged, c.acknowledged) {
+		if n.repeats(earlier) {
+			return earlier
+		}
+	}
+	return nil
+}
+
+func (n *Report) addsMediaTo(earlier *Report) bool {
+	return n.hasMedia && !earlier.hasMedia && n.Header == earlier.Header
 }
 
 func (c *channel) add(n *Report) {

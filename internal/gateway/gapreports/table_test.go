@@ -169,6 +169,19 @@ func TestALostSegmentCostsItsGroupOneReport(t *testing.T) {
 	})
 }
 
+func TestOnlyAReportThatChangesSomethingIsNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		whole := segmentAt(7, deadlines.Gap)
+		table, unread := NewTable(new(group)), Of(whole)
+		unread.hasMedia = false
+		for _, report := range []Report{unread, Of(whole), Before(&whole.Header, 9)} {
+			require.True(t, table.IsNews(report))
+			table.Add(report)
+			require.False(t, table.IsNews(report))
+		}
+	})
+}
+
 func TestAReportIsPassedOnOnceAndStillSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &group{back: time.Now().Add(time.Second)}

@@ -11,16 +11,20 @@ import (
 
 // ReportGap implements ingest.Gateway. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
 func (p *Pipeline) ReportGap(_ context.Context, in *ingest.Segment) {
-	if p.genuine(in, in.Stream.Snapshot()) {
-		p.Peers.GapReports.Add(gapreports.Of(in))
+	p.addGapReport(in, gapreports.Of(in))
+}
+
+func (p *Pipeline) addGapReport(from *ingest.Segment, report gapreports.Report) {
+	if p.Peers.GapReports.IsNews(report) && p.genuine(from, from.Stream.Snapshot()) {
+		p.Peers.GapReports.Add(report)
 	}
 }
 
 // ReportOverdue implements ingest.Gateway. It passes on a sender's word that some of its earlier positions are over 6 s old. For an upload
 // that must wait until the group has its own position. Otherwise the next owner would count the same missing files again.
 func (p *Pipeline) ReportOverdue(in *ingest.Segment) {
-	if in.Overdue > 0 && p.genuine(in, in.Stream.Snapshot()) {
-		p.Peers.GapReports.Add(gapreports.Before(&in.Header, in.Overdue))
+	if in.Overdue > 0 {
+		p.addGapReport(in, gapreports.Before(&in.Header, in.Overdue))
 	}
 }
 

@@ -51,7 +51,7 @@ func (p *Pipeline) genuine(in *ingest.Segment, now segment.Snapshot) bool {
 		return false
 	}
 	signed := func(statement proof.Statement) bool { return p.checkSigned(channel, "segment", statement) == nil }
-	return in.Delegated || signed(&in.Header) || now.Trailer != nil && now.Trailer.Source.Follows(&in.Header) && signed(&now.Trailer.Source)
+	return in.Delegated || now.Trailer != nil && now.Trailer.Source.Follows(&in.Header) && signed(&now.Trailer.Source) || signed(&in.Header)
 }
 
 // A reading has kept up with a source's chunks, so that little is left to do at its trailer. The zero value has read nothing.

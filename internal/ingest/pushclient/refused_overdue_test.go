@@ -1,9 +1,12 @@
 package pushclient_test
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
@@ -47,5 +50,39 @@ func TestARefusedPublisherReportsEachStrandedPositionOnceAndOnTime(t *testing.T)
 			time.Sleep(ingest.RefusalPause)
 		}
 		require.Equal(f.t, []proof.Position{1, 2}, told)
+	})
+}
+
+// A starvedGateway takes seconds to refuse a segment that reports an overdue position.
+type starvedGateway struct {
+	*gateway
+	segments *atomic.Int64
+}
+
+func (g starvedGateway) ReportOverdue(s *ingest.Segment) {
+	if g.segments.Add(1); s.Overdue > 0 {
+		time.Sleep(3 * time.Second)
+	}
+}
+
+func TestARefusalStandsWhileAStrandedPositionIsBeingReported(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		g := starvedGateway{f.gateways[0], new(atomic.Int64)}
+		g.handler.Store(httppush.New(ingest.NewServer(g), g))
+		g.set(referTo(""))
+		s := f.sender("show.secret")
+		var sending sync.WaitGroup
+		// Position 0 is stranded, and each later segment takes 1.
+		for try := range 20 {
+			sending.Go(func() {
+				src := &proof.Source{Position: proof.Position(min(try, 1)), DurationMs: 2000}
+				s.Sign(src, nil)
+				_, err := s.Send(f.t.Context(), src, nil, time.Now())
+				assert.ErrorIs(f.t, err, ingest.ErrOverloaded)
+			})
+			time.Sleep(ingest.RefusalPause + time.Millisecond)
+		}
+		sending.Wait()
+		require.EqualValues(f.t, 2, g.segments.Load(), "the first, and the one that reports it")
 	})
 }

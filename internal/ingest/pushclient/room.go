@@ -28,17 +28,26 @@ type overload struct {
 func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err error) {
 	out := req.segment
 	overdue := s.unanswered.Overdue(&out.name)
-	if last := s.overload.Load(); last != nil && overdue <= last.reported {
+	last := s.overload.Load()
+	switch {
+	case last == nil:
+	case overdue > last.reported:
+		// The refusal stands meanwhile. A starved gateway answers after seconds, and the segments behind this one would each go to all gateways.
+		last = &overload{last.err, last.until, overdue}
+		s.overload.Store(last)
+	default:
 		if err := s.askForRoom(ctx, last, req.authorization); err != nil {
 			if end := out.stream.Snapshot().Trailer; end != nil {
 				s.unanswered.Sent(&out.name, end.Ingested) // A later segment may have left, so that its position is not used again.
 			}
 			return reply{}, err
 		}
+		s.overload.Store(nil)
 	}
-	s.overload.Store(nil)
 	if got, err = s.call(ctx, req); errors.Is(err, ingest.ErrOverloaded) {
 		s.overload.Store(&overload{err, time.Now().Add(askAgainAfter), overdue})
+	} else {
+		s.overload.CompareAndSwap(last, nil)
 	}
 	return got, err
 }
