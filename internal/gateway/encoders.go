@@ -14,7 +14,8 @@ import (
 // holdEncoders makes the gateway an ingest process for its own RTMP and SRT ports.
 func (g *gateway) holdEncoders() {
 	g.gateways = gatelink.NewClient(g.Network.Key, g.id)
-	g.encoders = ingest.NewServerWithin(g.gateways, g.memory)
+	g.encoders = ingest.NewServerWithin(g.gateways, g.memory.View())
+	g.encoders.Memory.Reclaim = g.encoders.MakeRoom
 	g.encoders.Troubles, g.encoders.Slept = g.intake.Troubles, g.intake.Slept
 	g.encoders.Successors, g.encoders.ReportEncoders = g.Peers, g.gateways.ReportEncoders
 	g.encoders.Keeper, g.encoders.Sound = g.gateways, new(engine.SoundConverter)

@@ -196,6 +196,7 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 
 func (b *Broadcast) dateAndPace(c segmenter.Chunk) datedChunk {
 	dated := b.cutter.date(c)
+	b.pacer.noteMemoryWait()
 	b.pacer.limitSpeed(dated, b.role.isOnAir())
 	return dated
 }

@@ -1,6 +1,6 @@
 package ingest
 
-// Capabilities say how a kind of source behaves. The zero value is a live connection, such as RTMP's or SRT's.
+// Capabilities say how a kind of source behaves. The zero value is a live connection, such as RTMP's.
 type Capabilities struct {
 	// SendsFiles says that it has no connection. A file has been read before its broadcast begins, and stays at the gateway that has it.
 	SendsFiles bool
@@ -8,10 +8,14 @@ type Capabilities struct {
 	WaitsForReader bool
 	// NeverReconnects says that nothing is gained by closing it when it is idle.
 	NeverReconnects bool
+	// Overruns says that it goes on sending while nothing is read, so it cannot be held back for long.
+	Overruns bool
 }
 
 var capabilities = map[string]Capabilities{
 	ProtocolHTTP: {SendsFiles: true},
+	ProtocolSRT:  {Overruns: true},
+	ProtocolWHIP: {Overruns: true},
 	ProtocolPipe: {WaitsForReader: true, NeverReconnects: true},
 }
 

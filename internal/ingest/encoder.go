@@ -30,6 +30,8 @@ type encoder struct {
 	lastListed atomic.Pointer[time.Time]
 	// fileTerms are the KeepTerms with which the file that is being cut came.
 	fileTerms atomic.Pointer[string]
+	// heldForMemory is how long its input has lain unread for want of that, since its last chunk.
+	heldForMemory atomic.Int64
 	// nonce, if not zero, is that of a start that failed, but may have taken effect. Under a new one, the connection would look like a replay.
 	nonce [16]byte
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -115,11 +116,25 @@ func (s *Server) HoldForKeeping(channel string) *budget.Hold {
 	return s.Memory.Hold(keptOwner + "/" + channel)
 }
 
+type urgencyKey struct{}
+
+// WithUrgency returns the context of a source that needs no turn once urgent is closed. Its channel's input then waits for its memory, so there is no live video to give way to.
+func WithUrgency(ctx context.Context, urgent <-chan struct{}) context.Context {
+	return context.WithValue(ctx, urgencyKey{}, urgent)
+}
+
+// Urgency returns that channel, or nil.
+func Urgency(ctx context.Context) <-chan struct{} {
+	urgent, _ := ctx.Value(urgencyKey{}).(<-chan struct{})
+	return urgent
+}
+
 // A waitingSource is being offered.
 type waitingSource struct {
 	KeptSource
-	began  time.Time
+	began  Arrival
 	giveUp context.CancelCauseFunc
+	hurry  func()
 	// repaid is closed once it has none of its channel's memory.
 	repaid chan struct{}
 }
@@ -128,6 +143,9 @@ type waitingSource struct {
 type waitingSources struct {
 	mu    sync.Mutex
 	count int
+	// kept counts those that the Keeper has taken, and isFailing says that its last answer was a failure that may pass.
+	kept      atomic.Uint64
+	isFailing atomic.Bool
 	// borrowers has those that are in their channels' memory.
 	borrowers []*waitingSource
 }
@@ -149,8 +167,10 @@ func (s *Server) Keep(source KeptSource, memory *budget.Hold) {
 		return
 	}
 	source.Delegated = true
-	ctx, giveUp := context.WithCancelCause(context.Background())
-	w := &waitingSource{KeptSource: source, began: time.Now(), giveUp: giveUp, repaid: make(chan struct{})}
+	urgent := make(chan struct{})
+	ctx, giveUp := context.WithCancelCause(WithUrgency(context.Background(), urgent))
+	w := &waitingSource{KeptSource: source, began: s.present(), giveUp: giveUp, repaid: make(chan struct{})}
+	w.hurry = sync.OnceFunc(func() { close(urgent) })
 	s.keeping.change(func() { s.keeping.count, s.keeping.borrowers = s.keeping.count+1, append(s.keeping.borrowers, w) })
 	own, offered := s.Memory.Hold(keptOwner), make(chan error, 1)
 	moved := s.moveToOwnMemory(w, memory, own)
@@ -177,7 +197,7 @@ func (s *Server) moveToOwnMemory(w *waitingSource, borrowed, own *budget.Hold) b
 	err := own.Resize(cap(w.Data))
 	if err == nil {
 		s.repay(w, borrowed)
-	} else if time.Since(w.began) >= borrowFor {
+	} else if s.awakeSince(w.began) >= borrowFor {
 		w.giveUp(err)
 	}
 	return err == nil
@@ -191,8 +211,8 @@ func (s *Server) repay(w *waitingSource, borrowed *budget.Hold) {
 	close(w.repaid)
 }
 
-// reclaimBorrowed gives a channel back the memory that its oldest source has borrowed, if one has. That is lost unless it is taken within heldUpAfter.
-func (s *Server) reclaimBorrowed(channel string) bool {
+// reclaimBorrowed gives a channel back the memory that its oldest source has borrowed, if one has. That is lost unless it is taken within the patience.
+func (s *Server) reclaimBorrowed(channel string, patience time.Duration) bool {
 	var oldest *waitingSource
 	s.keeping.change(func() {
 		if i := slices.IndexFunc(s.keeping.borrowers, func(w *waitingSource) bool { return w.Source.Channel == channel }); i >= 0 {
@@ -202,10 +222,22 @@ func (s *Server) reclaimBorrowed(channel string) bool {
 	if oldest == nil {
 		return false
 	}
-	late := time.AfterFunc(time.Until(oldest.began.Add(heldUpAfter)), func() { oldest.giveUp(errShed) })
-	defer late.Stop()
+	oldest.hurry()
+	defer s.AfterAwake(patience, func() { oldest.giveUp(errShed) })()
 	<-oldest.repaid
 	return true
+}
+
+// awaitAnyKept reports whether any channel's source is taken within the patience.
+func (s *Server) awaitAnyKept(patience time.Duration) bool {
+	before := s.keeping.kept.Load()
+	if s.keeping.left() == 0 {
+		patience = min(patience, heldUpAfter) // Only segments in flight can make room.
+	}
+	for began := s.present(); s.keeping.kept.Load() == before && s.awakeSince(began) < patience; {
+		time.Sleep(pace.Beat)
+	}
+	return s.keeping.kept.Load() != before
 }
 
 func (s *Server) offerSource(ctx context.Context, w *waitingSource) error {
@@ -217,7 +249,11 @@ func (s *Server) offerSource(ctx context.Context, w *waitingSource) error {
 	for {
 		err := s.Keeper.KeepSource(ctx, w.KeptSource)
 		if err == nil || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrMalformed) || errors.Is(err, ErrTooLarge) {
+			s.keeping.isFailing.Store(false)
 			return err
+		}
+		if ctx.Err() == nil {
+			s.keeping.isFailing.Store(true)
 		}
 		if !pace.Sleep(ctx, keepRetry) {
 			return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
@@ -229,6 +265,7 @@ func (s *Server) countOffer(w *waitingSource, err error) {
 	switch {
 	case err == nil:
 		sourcesKept.Inc()
+		s.keeping.kept.Add(1)
 	case errors.Is(err, errListed):
 	case w.Terms == UnknownTerms && s.KeepTerms(w.Source.Channel) == "": // Its channel turns out not to be recorded.
 	default:

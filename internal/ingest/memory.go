@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -34,22 +35,35 @@ const heldUpAfter = time.Second
 
 var errShed = Reword(ErrUnavailable, "a segment was held up, and the ingest process needed its memory for the next; raise ingest.memory_mb to outlast longer outages")
 
-// ShedOldest is for the Reclaim of a budget. It gives up a channel's oldest segment that is held up, so that an outage costs a gap and not the encoder.
-func (s *Server) ShedOldest(channel string) bool {
-	if s.reclaimBorrowed(channel) {
-		return true
-	}
+// MakeRoom is for the Reclaim of a budget. It holds a channel's sender back while memory drains, so a backlog waits in its socket.
+// If none does, it gives up the channel's oldest segment, so that an outage costs a gap and not the encoder.
+func (s *Server) MakeRoom(channel string) bool {
 	r := s.onAirFor(channel)
 	if r == nil {
-		return false
+		return s.reclaimBorrowed(channel, heldUpAfter)
 	}
-	oldest := r.submitter.ended.oldestHeldUp()
-	if oldest == nil {
-		return false
+	began, patience := s.present(), deadlines.Answer
+	if r.encoder.request.Capabilities().Overruns || s.keeping.isFailing.Load() {
+		patience = heldUpAfter
 	}
-	oldest.giveUp(errShed)
-	<-oldest.done
-	return true
+	defer func() { r.encoder.heldForMemory.Add(int64(s.awakeSince(began))) }()
+	if s.reclaimBorrowed(channel, patience) {
+		return true
+	}
+	if oldest := r.submitter.ended.oldest(); oldest != nil {
+		defer time.AfterFunc(time.Until(oldest.at.Add(heldUpAfter)), func() { oldest.giveUp(errShed) }).Stop()
+		<-oldest.done
+		return true
+	}
+	// Its last flight may just have landed, or other channels have the memory. Theirs may drain for ever, though this will never fit.
+	return s.reclaimBorrowed(channel, patience) || s.awaitAnyKept(patience-time.Duration(r.encoder.heldForMemory.Load()))
+}
+
+// noteMemoryWait counts the time that MakeRoom took as time that input lay unread, so that a backlog does not pass for live video.
+func (p *pacer) noteMemoryWait() {
+	if held := time.Duration(p.encoder.heldForMemory.Swap(0)); held > 0 {
+		p.lastCut, p.unread.held = p.lastCut.Add(held), p.unread.held+held
+	}
 }
 
 // An endedFlight is as much of one as is needed to give it up. It does not keep the bytes.
@@ -87,10 +101,10 @@ func (e *endedFlights) before() (end proof.Position) {
 	return end
 }
 
-func (e *endedFlights) oldestHeldUp() *endedFlight {
+func (e *endedFlights) oldest() *endedFlight {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.all = slices.DeleteFunc(e.all, endedFlight.landed); len(e.all) == 0 || time.Since(e.all[0].at) < heldUpAfter {
+	if e.all = slices.DeleteFunc(e.all, endedFlight.landed); len(e.all) == 0 {
 		return nil
 	}
 	return new(e.all[0])

@@ -56,12 +56,12 @@ func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.
 
 func (s *Server) awakeSince(a Arrival) time.Duration { return time.Since(a.At) - s.Unread(a) }
 
-// An unreadInput is how far a stream is read behind its arrival. Only the process's own sleep and the wait for a start add to it, so what a sender has held up is new when it comes.
+// An unreadInput is how far a stream is read behind its arrival. Only the process's own sleep and the waits for a start or for memory add to it, so what a sender has held up is new when it comes.
 type unreadInput struct {
 	// cut is when the last segment was, and behind how long that had lain unread.
 	cut    Arrival
 	behind time.Duration
-	// held is how long the next has lain unread because its broadcast was starting.
+	// held is how long the next has lain unread because its broadcast was starting, or memory was full.
 	held time.Duration
 }
 

@@ -103,7 +103,7 @@ func open(config Config) (*node, error) {
 	n := &node{config: config, name: id.Certificate.Name, run: rand.Text(), sockets: sockets, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
 	// The rest of the memory is for connections to gateways, and for garbage.
 	n.server = ingest.NewServerWithin(n.gateways, budget.New(config.MemoryMB<<20/4*3))
-	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.ShedOldest
+	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.MakeRoom
 	n.server.Slept, n.reach.awake = n.cores.Slept, n.cores.Awake
 	n.server.ReportEncoders, n.server.HandedOver = n.gateways.ReportEncoders, sockets.HandedOver()
 	n.server.Keeper, n.server.Sound = n.gateways, new(engine.SoundConverter)

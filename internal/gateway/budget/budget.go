@@ -22,9 +22,14 @@ const term = 20 * time.Second
 type Budget struct {
 	// Role names the process, and its section of the settings. It may be replaced before the budget is used.
 	Role string
-	// Reclaim, if set likewise, is asked to free some of an owner's bytes before that is refused. It reports whether it did.
+	// Reclaim, if set likewise, is asked to free some bytes before an owner is refused. It may wait, and reports whether it did.
 	Reclaim func(owner string) bool
 
+	*pool
+}
+
+// A pool is what a Budget shares with its views.
+type pool struct {
 	limit     int
 	downloads downloads
 
@@ -46,8 +51,11 @@ type account struct {
 
 // New returns a budget of that many bytes.
 func New(limit int) *Budget {
-	return &Budget{Role: "gateway", limit: limit, owners: map[string]*account{}, paying: map[string]int{}, swept: time.Now()}
+	return &Budget{Role: "gateway", pool: &pool{limit: limit, owners: map[string]*account{}, paying: map[string]int{}, swept: time.Now()}}
 }
+
+// View returns a budget of the same bytes, which may have a Reclaim of its own.
+func (b *Budget) View() *Budget { return &Budget{Role: b.Role, pool: b.pool} }
 
 // Limit returns the budget's size.
 func (b *Budget) Limit() int { return b.limit }
@@ -157,11 +165,12 @@ func (h *Hold) Grow(bytes int) error { return h.Resize(h.size + bytes) }
 
 // Resize sets the hold's size. Only growth can be refused.
 func (h *Hold) Resize(size int) error {
-	for {
-		if err := h.resize(size); err == nil || h.budget.Reclaim == nil || !h.budget.Reclaim(h.owner) {
-			return err
-		}
+	err := h.resize(size)
+	// Bytes may have been freed meanwhile, even if Reclaim found none.
+	for more := h.budget.Reclaim != nil; err != nil && more; err = h.resize(size) {
+		more = h.budget.Reclaim(h.owner)
 	}
+	return err
 }
 
 func (h *Hold) resize(size int) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
@@ -104,13 +105,33 @@ func (s *Sender) Keep(ctx context.Context, kept ingest.KeptSource) error {
 }
 
 // AwaitKeepTurn returns when a source may leave. A forwarder shares its turns with those that replace it, so choose one afterwards.
+// One that becomes urgent goes ahead of its turn, unless gateways refuse or the uplink is full.
 func (s *Sender) AwaitKeepTurn(ctx context.Context) error {
 	for rested := false; !rested || s.uplink.isQueued(); rested = s.keeping.isRested() {
-		if err := s.keeping.turns.Wait(ctx); err != nil {
-			return fmt.Errorf("no gateway took it in time, or the uplink had no room for it: %w", err)
+		if !s.keeping.awaitTurn(ctx) {
+			return fmt.Errorf("no gateway took it in time, or the uplink had no room for it: %w", ctx.Err())
 		}
 	}
 	return nil
+}
+
+// awaitTurn reports false if ctx ends first.
+func (k *keeping) awaitTurn(ctx context.Context) bool {
+	urgent := ingest.Urgency(ctx)
+	select {
+	case <-urgent:
+		return pace.Sleep(ctx, pace.Beat)
+	default:
+	}
+	turn := k.turns.Reserve()
+	select {
+	case <-time.After(turn.Delay()):
+		return true
+	case <-urgent:
+	case <-ctx.Done():
+	}
+	turn.Cancel()
+	return ctx.Err() == nil
 }
 
 // ForwardKept is Keep for a forwarder, which has awaited its turn. authorization is the value of that header.

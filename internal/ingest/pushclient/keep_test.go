@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -138,5 +139,28 @@ func TestSourcesThatNoRecorderTakesAreSeldomSentAgain(t *testing.T) {
 		all.Wait()
 		require.LessOrEqual(t, len(k.kept)-sources, 12, "tries in two minutes")
 		require.Less(t, time.Since(k.back), time.Minute)
+	})
+}
+
+func TestAnUrgentSourceGoesAheadOfItsTurnButNotOfARest(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		k, s := f.keepSources(), f.sender("show.secret")
+		source := ingest.KeptSource{Data: []byte("video"), Terms: "first"}
+		var queue sync.WaitGroup
+		for range 10 {
+			queue.Go(func() { assert.NoError(t, s.Keep(f.t.Context(), source)) })
+		}
+		time.Sleep(time.Second / 2)
+		urgent, began := make(chan struct{}), time.Now()
+		ctx := ingest.WithUrgency(f.t.Context(), urgent)
+		time.AfterFunc(time.Second/10, func() { close(urgent) })
+		require.NoError(t, s.Keep(ctx, source))
+		require.Less(t, time.Since(began), time.Second/2)
+		queue.Wait()
+
+		k.back, began = time.Now().Add(time.Second/2), time.Now()
+		require.Error(t, s.Keep(ctx, source))
+		require.NoError(t, s.Keep(ctx, source))
+		require.GreaterOrEqual(t, time.Since(began), time.Second)
 	})
 }

@@ -108,7 +108,7 @@ func (n *network) connectAs(k kind, name string, backup bool) *encoder {
 	e := &encoder{network: n, kind: k, name: name, end: end, done: make(chan struct{})}
 	n.encoders = append(n.encoders, e)
 	server := ingest.NewServerWithin(e, budget.New(cmp.Or(k.memory, 2<<30)))
-	server.Memory.Reclaim = server.ShedOldest
+	server.Memory.Reclaim = server.MakeRoom
 	server.ReportEncoders, server.Publisher = e.report, k.publisher
 	if server.Slept = e.pauses.slept; k.bare {
 		server.ReportEncoders = nil
