@@ -116,6 +116,8 @@ type gatewayLink struct {
 	clock uint64
 	// asked is the grace that the gateway asks for.
 	asked atomic.Int64
+	// transit dates its echoes.
+	transit transit
 
 	// Server.mu guards the rest. late follows the round trips of echoes: a full link holds keepalives up, and the node sees that first.
 	late lateness

@@ -327,7 +327,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		}
 		l.late.observe(time.Now(), s.now()-e.Sent)
 		s.mu.Unlock()
-		if s.calendar.hear(conn.Peer().Name, e.UnixMs); !s.clocks.observe(s.now(), e) {
+		if s.calendar.hear(conn.Peer().Name, l.transit.current(e.UnixMs, time.Duration(e.Received.Ms)*time.Millisecond)); !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
 		s.hearMark(&e)
