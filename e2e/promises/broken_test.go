@@ -57,7 +57,7 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/deadlines/deadlines.go", Old: "Gap = 3 * SegmentLength", New: "Gap = 9 * time.Second"},
 		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.
-		{File: "internal/gateway/pipeline/gapreport.go", Old: "if in.Overdue > 0 &&", New: "if false &&"},
+		{File: "internal/gateway/pipeline/gapreport.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 		{File: "internal/gateway/gapreports/table.go", Old: "err == nil && n.overdue > 0 {", New: "false {"},
 	},
 }, {

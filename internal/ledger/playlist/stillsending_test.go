@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // refuse has a leader hear a report every other second, and no segment, for so long. It returns how many holds that took.
@@ -70,7 +71,7 @@ func TestARefusedSenderThatLeavesGetsTheUsualTime(t *testing.T) {
 	}
 }
 
-func TestOnlyTheBroadcastsOwnSenderHoldsItsPlaylistAndNotForEver(t *testing.T) {
+func TestOnlyTheBroadcastsOwnSenderHoldsItsPlaylist(t *testing.T) {
 	for name, change := range map[string]func(*pb.EncoderReport){
 		"gone":    func(r *pb.EncoderReport) { r.Gone = true },
 		"silent":  func(r *pb.EncoderReport) { r.SilentMs = 15_000 },
@@ -80,7 +81,13 @@ func TestOnlyTheBroadcastsOwnSenderHoldsItsPlaylistAndNotForEver(t *testing.T) {
 		require.Zero(t, s.refuse(playview.Silence, func() *pb.EncoderReport { r := s.connected(); change(r); return r }), name)
 		require.True(t, s.view().Ended, name)
 	}
+}
+
+func TestAPlaylistOutlastsARefusalOfOverHalfAnHour(t *testing.T) {
+	if knownbug.Fails(t, "it ended on a connected encoder") {
+		return
+	}
 	s := newStreamer(t, ReconnectSettings{})
 	s.refuse(playview.MaxReconnectWindow+playview.Silence, s.connected)
-	require.True(t, s.view().Ended)
+	require.False(t, s.view().Ended, "it ended on a connected encoder")
 }

@@ -16,8 +16,8 @@ The log counts no lateness across a refusal.
 | Count the leader's word as a segment heard | Events would go back and forth, and the last entries would leave before new ones came |
 | Use the 5 s hold of a reconnect window | A command a second for each refused channel |
 
-**Tests.** `TestAPlaylistStaysOpenWithItsLastEntriesWhileItsSenderIsRefused`, `TestARefusedSenderThatLeavesGetsTheUsualTime`, `TestOnlyTheBroadcastsOwnSenderHoldsItsPlaylistAndNotForEver`, `TestALeaderHoldsThePlaylistOfARefusedSender`, `TestTheTimeOfRefusedSegmentsIsNotTheEncodersLateness`.
+**Tests.** `TestAPlaylistStaysOpenWithItsLastEntriesWhileItsSenderIsRefused`, `TestARefusedSenderThatLeavesGetsTheUsualTime`, `TestOnlyTheBroadcastsOwnSenderHoldsItsPlaylist`, `TestALeaderHoldsThePlaylistOfARefusedSender`, `TestTheTimeOfRefusedSegmentsIsNotTheEncodersLateness`.
 
 **Cost.** A command every 20 s for each refused channel, and its last three segments stay in two gateways' memory. If its encoder then drops, the playlist ends up to 32 s later than usual.
 
-**What is left.** The playlist still ends after 31 minutes of refusal without a break, which is as long as gateways keep those segments. Version 8 has no such hold.
+**What is left.** The playlist still ends after 31 minutes of refusal without a break, which is as long as gateways keep those segments. `TestAPlaylistOutlastsARefusalOfOverHalfAnHour` is marked for that. Version 8 has no such hold.

@@ -25,7 +25,7 @@ Two runs are few. The first two rows had compilers on neighbouring cores. With 0
 
 **Cost.** One more look into the table for a new report.
 
-**What is left.** Three quarters of the channels are refused for the loss of half of the CPU, and a squeeze of 2 s still refuses channels.
+**What is left.** Three quarters of the channels are refused for the loss of half of the CPU, and a squeeze of 2 s still refuses channels. `TestASqueezeOfTwoSecondsRefusesNobody` is marked for that.
 
 ## `gateway-frozen`
 
