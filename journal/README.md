@@ -607,6 +607,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A WHIP sender that began with a burst had late sound for good](bugs/ingest/whip-sound-after-a-burst.md)
 - [After a mute, a browser's sound stayed early](bugs/ingest/whip-sound-after-a-mute.md)
 - [A reconnect window closed on an encoder that had returned](bugs/ingest/window-closes-on-a-returned-encoder.md)
+- [An ingest process that woke dropped its encoders for memory](bugs/ingest/woken-process-drops-encoders-for-memory.md)
 
 ### Ledger
 
@@ -685,6 +686,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [With one peer, a gateway took that peer's full link for its own](bugs/overload/peers-full-link.md)
 - [Gateways polled the ledger for recorders and slates that the network did not have](bugs/overload/polls-for-what-a-network-lacks.md)
 - [Segments that were kept for late results lay outside `memory_mb`](bugs/overload/recalls-outside-memory.md)
+- [Starved gateways spent their CPU on the channels that they had refused](bugs/overload/refusals-keep-starved-gateways-starved.md)
 - [A refused channel's positions got no gap until it returned](bugs/overload/refused-channel-strands-positions.md)
 - [A channel's rest outlasted the channels that it made room for](bugs/overload/rest-outlasts-its-sharers.md)
 - [A starved gateway with under 120 channels never shed any](bugs/overload/small-gateways-never-shed.md)
