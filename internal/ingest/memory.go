@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -51,7 +52,7 @@ func (s *Server) MakeRoom(channel string) bool {
 		return true
 	}
 	if oldest := r.submitter.ended.oldest(); oldest != nil {
-		defer time.AfterFunc(time.Until(oldest.at.Add(heldUpAfter)), func() { oldest.giveUp(errShed) }).Stop()
+		defer pace.AfterFunc(time.Until(oldest.at.Add(heldUpAfter)), func() { oldest.giveUp(errShed) }).Stop()
 		<-oldest.done
 		return true
 	}

@@ -93,7 +93,7 @@ func (playlist) TryCurrent(context.Context, string) (*playview.View, error) {
 }
 
 func TestAGatewayCountsItsOwnViewersAndTakesReports(t *testing.T) {
-	reports := Reports{playlist{}, new(Counter)}
+	reports, began := Reports{playlist{}, new(Counter)}, time.Now()
 	router := &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": reports.Counting(playlist{}), "audience": reports},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
@@ -121,8 +121,9 @@ func TestAGatewayCountsItsOwnViewersAndTakesReports(t *testing.T) {
 	}
 	counted := reports.Counter.Segments(time.Now())
 	require.Len(t, counted, 1)
+	require.LessOrEqual(t, int64(counted[0].AgeMs), time.Since(began).Milliseconds())
 	require.EqualExportedValues(t, &pb.SegmentAudience{
-		Channel: "news", Broadcast: 7, Position: 95, Downloads: 3, Players: 2,
+		AgeMs: counted[0].AgeMs, Channel: "news", Broadcast: 7, Position: 95, Downloads: 3, Players: 2,
 		Quality: &pb.PlaybackQuality{Reports: 2, Starts: 2, StartMs: 1200, Stalled: 1, StallMs: longestStallMs},
 	}, counted[0])
 

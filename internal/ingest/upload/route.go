@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
@@ -145,7 +146,7 @@ func (c *channel) findOwner(r *request, failed string) (string, error) {
 	if r.role == owner {
 		claim = playlist.UploadClaim{} // If the channel has no owner now, the sender's own gateway is the better one.
 	}
-	slowAnswer := time.AfterFunc(time.Until(r.Came.At.Add(readAheadAfter)), r.body.readAhead)
+	slowAnswer := pace.AfterFunc(time.Until(r.Came.At.Add(readAheadAfter)), r.body.readAhead)
 	defer slowAnswer.Stop()
 	uploads, err := c.claim(claim)
 	if err != nil {

@@ -69,7 +69,7 @@ func (c *channel) watchUnplaced(r request) {
 // ifHeldUpHere calls watch before a request's 6 s are over, if it has met a pause of this gateway, or an outage on its way to another owner.
 // Otherwise a file that its owner is slow to answer is waiting for its turn there. After a pause, even this gateway may be the owner only in its own view.
 func (c *channel) ifHeldUpHere(r *request, owner string, watch func()) *time.Timer {
-	return time.AfterFunc(placeAt-claimTimeout-overtaking-c.server.Unread(r.Came), func() {
+	return pace.AfterFunc(placeAt-claimTimeout-overtaking-c.server.Unread(r.Came), func() {
 		if c.server.Unread(r.Came) > time.Second {
 			watch()
 		} else if owner == c.server.name {

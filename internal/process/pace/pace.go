@@ -34,3 +34,9 @@ func Repeat(ctx context.Context, gap time.Duration, do func()) {
 		do()
 	}
 }
+
+// AfterFunc is time.AfterFunc for a wait that may be over already. On a simulated clock such a timer fires
+// as it is made, and two threads that make one at once crash Go's race detector.
+func AfterFunc(wait time.Duration, do func()) *time.Timer {
+	return time.AfterFunc(max(wait, time.Nanosecond), do)
+}

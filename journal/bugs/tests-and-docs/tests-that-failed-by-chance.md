@@ -9,6 +9,8 @@ Found by full runs of the suite, and by running its real-time tests again and ag
 | `TestEvidenceIsKeptWhileItsBondIsHeld` | It asked a node that had handed over the lead, and had not yet heard of the conviction | It waits for that node to catch up |
 | `TestTheWinIsLostWithoutTheRecoveryRule` | The build without the rule had 2 s of real time to show the loss, and once never began to serve | It runs on a simulated clock |
 | `TestOnlyTheUploaderOnAirIsListedAndLosesNothing` | Go's race detector crashes when two threads fire timers of one simulated clock | It runs without the detector. The gateway also starts no timer that has already run out, which is where it crashed |
+| `TestGapsAreInTimeWhenAllGatewaysWakeWithUploadsInHand` | The same crash, once. Gateways that wake start many timers for uploads that have already run out | Those go through `pace.AfterFunc` |
+| `TestAGatewayCountsItsOwnViewersAndTakesReports` | It compared a count's age on the real clock with 0 | The age is bounded by the test's own |
 
 The player's test was first put down to a real bug with the same symptom, and passed 20 times of 20 after that fix. The cause was in its first failing log all along: the page showed the gateway's address, and not the link's.
 
