@@ -60,6 +60,9 @@ The rows with one figure are from [a draft](referees-that-keep-up.trials.patch),
 Fewer colluders were caught. That is 16 keys against 27, which chance explains one time in eight, or one in three if they fall in pairs. No coin has changed.
 A smaller run of each was traced job by job. Referees drew none of the 51 jobs of which colluders held both copies in the release, and 1 of 25 in the new build, where 5% are due.
 
+A later trial had more events: 40 colluders next door among 80 workers, and 200 channels for 58 s on four shared cores. Both builds caught all 40 in each of three runs, and convicted no honest worker.
+Until then the release listed 185, 265 and 185 wrong outputs, and the new build 180, 230 and 250. So a colluder's risk for each wrong output is the same. That does not show how often both copies go to colluders when they are few. The new build's first run had 347 of 5,000 segments incomplete, which was not traced.
+
 On 155 machines, with these and other changes, none of 360,000 segments was incomplete. The evidence fell from 742 to 163 MB, and the calls to convict a cheat from 10.5 to 2.6.
 
 ## Small sources
