@@ -30,6 +30,7 @@ func (s *cueStory) tellIfFailed() {
 	for i := 0; s.Failed() && i < len(s.shown); i++ {
 		e := &s.shown[i]
 		line := fmt.Sprintf("%d: broadcast %d, %d+%d ms, gap %t, in doubt %t", e.Position, e.broadcast, e.fromMs, e.DurationMs, e.Gap(), e.inDoubt)
+		line += fmt.Sprintf(", %d rungs missing, decided at %d with %d waiting items", e.missingRungs, e.dueMs, len(e.due.ItemIDs))
 		for _, c := range cues.BreakMarks(e.sealed) {
 			line += fmt.Sprintf("; seals kind %d of %d", c.Kind, cues.SpliceOf(c).Event)
 		}
@@ -40,19 +41,50 @@ func (s *cueStory) tellIfFailed() {
 	}
 }
 
-// noteEnd takes a playlist that has ended. That drops what has not been listed, and must end the break that is open.
+// noteEnd takes a playlist that has ended. That drops the cues that no listing could have had yet, and must end the break that is open.
 func (s *cueStory) noteEnd(view *playview.View) {
 	if s.endedAt == view.Next() {
 		return
 	}
+	entries := s.shown[s.endedAt:]
 	s.endedAt = view.Next()
-	for _, text := range slices.Concat(s.items, s.postedItems) {
-		s.mayLack[string(cues.TextTag("", text))] = true
+	if s.reconnect.Window > 0 && slices.ContainsFunc(entries, func(e storyEntry) bool { return !e.Gap() }) {
+		require.GreaterOrEqual(s, int64(s.nowMs-s.leftMs), s.reconnect.Window.Milliseconds(), "a playlist ends within its reconnect window")
 	}
-	for event := range s.posted {
-		s.mayLack[fmt.Sprint(event)] = true
-	}
+	s.excusePending(entries)
 	require.Equal(s, s.checkPairs(), view.CutBreak)
+}
+
+// excusePending takes the entries of a playlist that has ended. It goes by what became of its segments, and does not ask the group what still waited.
+func (s *cueStory) excusePending(entries []storyEntry) {
+	// A post that came before its last chance was leased must be listed, and so must a source's item from before its position.
+	lastForItems, lastForBreaks := &storyFlight{}, &storyFlight{}
+	for _, e := range entries {
+		hadRoom := len(e.due.Cues) < proof.MaxCues-proof.MaxSourceCues
+		if e.fate == listedWhole && !e.overtakesFault && hadRoom {
+			lastForItems = e.storyFlight
+		}
+		if !e.Gap() && !e.inDoubt && cues.Find(e.sealed, proof.BreakStart) == nil {
+			lastForBreaks = e.storyFlight
+		}
+	}
+	for _, p := range s.posts {
+		if p.ms >= lastForItems.leasedMs && p.kind == proof.Metadata || p.ms >= lastForBreaks.leasedMs && p.kind == proof.BreakStart {
+			s.mayLack[p.key] = true
+		}
+	}
+	s.posts = nil
+	for _, e := range entries {
+		// Items keep their order, so none goes before a listing that already has some.
+		overtaken := slices.ContainsFunc(entries, func(later storyEntry) bool {
+			return later.position > lastForItems.position && later.dueMs < e.dueMs && later.fate == listedWhole && len(later.due.ItemIDs) > 0
+		})
+		for _, c := range proof.CuesOfSource(e.chunk.Data) {
+			if e.fate != listedWhole && (e.position >= lastForItems.position || overtaken) {
+				s.mayLack[string(c.Data)] = true
+			}
+		}
+	}
 }
 
 func (s *cueStory) checkItems() {

@@ -29,6 +29,8 @@ var cueFaults = map[string]mutant.Edit{
 	"a restart ends nothing":           {File: "internal/ledger/playlist/adbreaks/timeline.go", Old: "t.restarting && s.Position >= t.programmeFrom", New: "false"},
 	"a standby ends the break":         {File: "internal/ledger/playlist/notices.go", Old: "cmd.Sender.Reason.fromStandby() || cmd.Sender.Follows == last", New: "false"},
 	"an ended playlist leaves it":      {File: "internal/ledger/playlist/breaks.go", Old: "q.endedAt, ch.shown.CutBreak =", New: "q.endedAt, _ ="},
+	"an election drops posts":          {File: "internal/ledger/playlist/machine.go", Old: "ch.oldSenders.forgetUploadDates()", New: "ch.cues.posts = nil"},
+	"an end in a window drops posts":   {File: "internal/ledger/playlist/reconnect.go", Old: "r.finished = max(m.now, 1)", New: "if r.finished = max(m.now, 1); r.Window > 0 { ch.cues.posts = nil }"},
 	"a clip leaves it open":            {File: "internal/recording/library/media.go", Old: "string(cutEnd(texts))+", New: ""},
 	"verify excuses every planned end": {File: "internal/verify/breaks.go", Old: "(closes && end.PlannedMs != 0 || !b.mayBeForgotten && (closes || start != nil))", New: "start != nil"},
 }

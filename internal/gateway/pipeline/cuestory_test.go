@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,17 +33,19 @@ var cueSeeds = flag.Uint64("cue-seeds", 40, "how many stories of cues to play")
 
 func TestEachCueIsListedOnceAndEachBreakEndsOnTime(t *testing.T) {
 	for seed := range *cueSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := playCueStory(t, seed)
-			t.Cleanup(s.tellIfFailed)
-			s.checkItems()
-			s.checkPairs()
-			s.checkTimes()
-			if seed%8 == 0 {
-				s.checkRecording()
-			}
-		})
+		for _, window := range []time.Duration{0, time.Minute} {
+			t.Run(fmt.Sprint(seed, " window ", window), func(t *testing.T) {
+				t.Parallel()
+				s := newCueStory(t, seed, window)
+				s.playToTheEnd()
+				s.checkItems()
+				s.checkPairs()
+				s.checkTimes()
+				if seed%8 == 0 {
+					s.checkRecording()
+				}
+			})
+		}
 	}
 }
 
@@ -60,24 +63,36 @@ type cueStory struct {
 	group *playlist.Machine
 	nowMs int
 	// faults is in how many of 100 segments something goes wrong.
-	faults int
+	faults    int
+	reconnect playlist.ReconnectSettings
+	// Elections have dice of their own, so that a story can be compared with the same one without them.
+	electionDice *rand.Rand
+	epoch        uint64
+	electedMs    int
 
-	programme        *programme
-	meant            []meantBreak
-	said             []message
-	lastEvent        uint32
-	onAir, standby   *storyEncoder
-	broadcast        playview.Broadcast
-	awayUntil        int
-	leased           *storyFlight
-	flights, arrived []*storyFlight
+	programme         *programme
+	meant             []meantBreak
+	said              []message
+	lastEvent         uint32
+	onAir, standby    *storyEncoder
+	broadcast         playview.Broadcast
+	leftMs, awayUntil int
+	leased            *storyFlight
+	flights, arrived  []*storyFlight
 
 	// What viewers must get, and whether they may do without it.
 	items, postedItems []string
 	posted             map[uint32]int
 	mayLack            map[string]bool
+	posts              []storyPost // Those since the playlist last ended.
 	shown              []storyEntry
 	endedAt            proof.Position
+}
+
+type storyPost struct {
+	kind proof.CueKind
+	key  string // In mayLack.
+	ms   int
 }
 
 // A storyEncoder has a clock of its own. cutMs is the time up to which it has cut segments.
@@ -104,12 +119,15 @@ type storyFlight struct {
 	discontinuity           bool
 	fromMs, leasedMs, dueMs int
 	fate                    storyFate
+	missingRungs            int
 	encoder                 *storyEncoder
 	chunk                   segmenter.Chunk
 	due                     playlist.DueCues
 	sealed                  []proof.Cue
 	// inDoubt says that it was sealed while an earlier one was undecided that became a gap, or was another segmenter's.
 	inDoubt bool
+	// overtakesFault says that it was sealed while an earlier one was undecided that is not listed whole.
+	overtakesFault bool
 }
 
 type storyEntry struct {
@@ -117,30 +135,66 @@ type storyEntry struct {
 	*storyFlight
 }
 
-func playCueStory(t *testing.T, seed uint64) *cueStory {
-	s := &cueStory{T: t, dice: rand.New(rand.NewPCG(seed, 1)), group: playlist.NewMachine(), posted: map[uint32]int{}, mayLack: map[string]bool{}}
-	s.faults = []int{0, 10, 25}[seed%3]
-	s.group.Apply(&pb.Batch{Version: version.Newest, Begins: true})
-	for s.restart(); s.nowMs < storyMs+calmMs; s.nowMs += frameMs {
-		if s.nowMs >= s.awayUntil && s.onAir == nil {
-			s.restart()
-		}
-		if s.onAir != nil {
-			s.send()
-		}
-		if s.onAir != nil && s.nowMs < storyMs {
-			s.disturb()
-		}
-		s.decideDue()
-		s.watch()
+func newCueStory(t *testing.T, seed uint64, window time.Duration) *cueStory {
+	s := &cueStory{
+		T: t, dice: rand.New(rand.NewPCG(seed, 1)), electionDice: rand.New(rand.NewPCG(seed, 2)), group: playlist.NewMachine(),
+		faults: []int{0, 10, 25}[seed%3], reconnect: playlist.ReconnectSettings{Window: window},
+		posted: map[uint32]int{}, mayLack: map[string]bool{},
+	}
+	t.Cleanup(s.tellIfFailed)
+	s.elect()
+	s.restart()
+	return s
+}
+
+func (s *cueStory) playToTheEnd() {
+	for s.nowMs < storyMs+calmMs {
+		s.playFrame()
 	}
 	s.meant = append(s.meant, s.programme.breaks...)
-	return s
+}
+
+func (s *cueStory) playFrame() {
+	if s.nowMs < storyMs && s.electionDice.IntN(400) == 0 {
+		s.restoreGroup()
+		s.elect()
+	}
+	if s.nowMs >= s.awayUntil && s.onAir == nil {
+		s.restart()
+	}
+	if s.onAir != nil {
+		s.send()
+	}
+	if s.onAir != nil && s.nowMs < storyMs {
+		s.disturb()
+	}
+	s.decideDue()
+	s.watch()
+	s.nowMs += frameMs
+}
+
+func (s *cueStory) restoreGroup() {
+	var snapshot bytes.Buffer
+	require.NoError(s, s.group.Freeze()(&snapshot))
+	s.group = playlist.NewMachine()
+	require.NoError(s, s.group.Restore(snapshot.Bytes()))
+}
+
+// elect begins an epoch, under a leader that knows the gateway's clock. The group's own loses the time since its last batch.
+func (s *cueStory) elect() {
+	s.epoch, s.electedMs = s.epoch+1, s.nowMs
+	first := s.batch()
+	first.Begins, first.Readings = true, []*pb.Reading{playlist.Reading{Clock: 1, Ms: int64(s.nowMs)}.Proto()}
+	s.group.Apply(first)
+}
+
+func (s *cueStory) batch(commands ...*pb.Command) *pb.Batch {
+	return &pb.Batch{Version: version.Newest, Epoch: s.epoch, Elapsed: uint64(s.nowMs - s.electedMs), Commands: commands}
 }
 
 func (s *cueStory) apply(cmd *pb.Command) playlist.Result {
 	cmd.Channel, cmd.Clock, cmd.ClockMs = "news", 1, int64(s.nowMs)
-	out, err := s.group.ApplyEntry(playlist.Encode(&pb.Batch{Version: version.Newest, Elapsed: uint64(s.nowMs), Commands: []*pb.Command{cmd}}))
+	out, err := s.group.ApplyEntry(playlist.Encode(s.batch(cmd)))
 	require.NoError(s, err)
 	r, err := playlist.DecodeResult(out.Results[0].Encode())
 	require.NoError(s, err)
@@ -216,10 +270,7 @@ func (p *programme) isQuietAt(ms int) bool {
 func (s *cueStory) disturb() {
 	s.postSome()
 	if s.dice.IntN(300) == 0 {
-		var snapshot bytes.Buffer
-		require.NoError(s, s.group.Freeze()(&snapshot))
-		s.group = playlist.NewMachine()
-		require.NoError(s, s.group.Restore(snapshot.Bytes()))
+		s.restoreGroup()
 	}
 	if s.faults == 0 || s.nowMs-s.onAir.cutMs < 500 || !s.onAir.begun {
 		return
@@ -260,22 +311,22 @@ func (s *cueStory) postSome() {
 		return
 	}
 	if cue.Kind == proof.Metadata {
-		s.postedItems = append(s.postedItems, text)
+		s.postedItems, s.posts = append(s.postedItems, text), append(s.posts, storyPost{cue.Kind, string(cue.Data), s.nowMs})
 	} else {
-		s.posted[uint32(id)] = ms
+		s.posted[uint32(id)], s.posts = ms, append(s.posts, storyPost{cue.Kind, fmt.Sprint(uint32(id)), s.nowMs})
 	}
 }
 
 // flush ends the segment in the making, which gets through.
 func (s *cueStory) flush() {
-	s.leased.fate = listedWhole
+	s.leased.fate, s.leased.missingRungs = listedWhole, 0
 	require.NoError(s, s.onAir.Flush())
 }
 
 func (s *cueStory) leave(ms int) {
 	s.flush()
 	s.meant = append(s.meant, s.programme.cutAt(s.nowMs)...)
-	s.onAir, s.awayUntil = nil, min(s.nowMs+ms, storyMs+10_000)
+	s.onAir, s.leftMs, s.awayUntil = nil, s.nowMs, min(s.nowMs+ms, storyMs+10_000)
 }
 
 // failOver loses the segment in the making, and has the standby go on from the frame after the last that was cut.
@@ -323,7 +374,9 @@ func (s *cueStory) lease() {
 	}
 	f := &storyFlight{position: s.broadcast.Next, broadcast: s.broadcast.Number, discontinuity: !s.onAir.begun, encoder: s.onAir, leasedMs: s.nowMs}
 	if s.nowMs < storyMs && s.dice.IntN(100) < s.faults {
-		f.fate = storyFate(1 + s.dice.IntN(3))
+		if f.fate = storyFate(1 + s.dice.IntN(3)); f.fate == listedInPart {
+			f.missingRungs = 1 + int(f.position)%len(proof.DefaultLadder())
+		}
 	}
 	s.leased, s.onAir.begun = f, true
 	f.due = s.apply(&pb.Command{Op: &pb.Command_Lease{Lease: &pb.Lease{Segment: s.about(f, "header", 2000)}}}).DueCues
@@ -354,6 +407,7 @@ func (s *cueStory) decideDue() {
 			f.inDoubt = slices.ContainsFunc(s.flights, func(other *storyFlight) bool {
 				return other.position < f.position && (other.fate >= becomesGap || other.encoder != f.encoder)
 			})
+			f.overtakesFault = slices.ContainsFunc(s.flights, func(other *storyFlight) bool { return other.position < f.position && other.fate != listedWhole })
 			s.decide(f)
 			s.flights = slices.DeleteFunc(s.flights, func(other *storyFlight) bool { return other == f })
 		}
@@ -366,7 +420,7 @@ func (s *cueStory) decide(f *storyFlight) {
 	source := &fleet.Source{Digest: proof.Hash(seg.Digest), Expect: &validate.Expectation{Data: f.chunk.Data}}
 	source.Source.Broadcast = f.broadcast
 	offer := func(listing playview.Listing, told playlink.OfferedCues) playlist.Result {
-		cmd := &pb.Decide{Segment: seg, Listing: listing.Proto(), Until: uint64(s.nowMs + 30_000), Checked: true}
+		cmd := &pb.Decide{Segment: seg, Listing: listing.Proto(), Until: uint64(s.group.Now() + 30_000), Checked: true, Reconnect: s.reconnect.Proto()}
 		told.AddTo(cmd)
 		return s.apply(&pb.Command{Op: &pb.Command_Decide{Decide: cmd}})
 	}
@@ -383,11 +437,13 @@ func (s *cueStory) decide(f *storyFlight) {
 		}
 		return
 	}
-	listing, made := playview.Listing{Time: prooftest.Time + uint64(f.fromMs)}, []rendition(nil)
-	for _, rung := range ladder[f.fate:] {
-		r := playview.Rendition{Name: rung.Name, Height: rung.Height}
+	sound := playview.Rendition{Name: proof.AudioRendition}
+	listing, made := playview.Listing{Time: prooftest.Time + uint64(f.fromMs)}, []rendition{{Rendition: sound}}
+	for _, rung := range ladder[f.missingRungs:] {
+		r := playview.Rendition{Name: rung.Name, Height: rung.Height, ResultID: playview.ResultIDFromBytes(s.about(f, rung.Name, 0).Digest[:playview.ResultIDBytes])}
 		listing.Renditions, made = append(listing.Renditions, r), append(made, rendition{Rendition: r})
 	}
+	listing.Renditions = append(listing.Renditions, sound)
 	t := &transcoding{plan: &plan{channel: &registry.Channel{Renditions: ladder}}}
 	for tries := 1; ; tries++ {
 		chosen := t.chooseCues(f.due, source, made)
@@ -403,15 +459,20 @@ func (s *cueStory) decide(f *storyFlight) {
 	}
 }
 
-func (s *cueStory) watch() {
-	s.group.Apply(&pb.Batch{Version: version.Newest, Elapsed: uint64(s.nowMs)})
-	if s.nowMs%(8*frameMs) != 0 && s.onAir != nil {
-		return
-	}
+func (s *cueStory) view() *playview.View {
 	encoded, _ := s.group.Since("news", playview.Cursor{})
 	change, err := playview.DecodeChange(encoded)
 	require.NoError(s, err)
 	view, _ := change.Merge(nil)
+	return view
+}
+
+func (s *cueStory) watch() {
+	s.group.Apply(s.batch())
+	if s.nowMs%(8*frameMs) != 0 && s.onAir != nil {
+		return
+	}
+	view := s.view()
 	for p := proof.Position(len(s.shown)); p < view.Next(); p++ {
 		s.shown = append(s.shown, storyEntry{*view.EntryAt(p), s.arrived[p]})
 	}

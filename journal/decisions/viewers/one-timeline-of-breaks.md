@@ -61,11 +61,15 @@ All were weighed by reading, and only the chosen ones were built.
 
 A tester then found four more. One section can end a break and start a deeper one, so it is up to three marks. A standby's video overlaps the primary's, so its copies of marks are up to 3 s later, and are given the times of those that they copy. A long break's start can be sent again over two minutes after its time. A break of version 8 has no known depth, date or earlier events. My first cure for the standby also made a second end with one event of its own a repeat of the first, which the same tester caught.
 
+A review then found the test weaker than the one that it had replaced. A playlist's end excused every cue so far, and no story had an election, a reconnect window or a listing of sound alone. Now each story has elections, and is played with no window and with one of a minute. An end excuses only what came too late for the last listing that could have had it, and may not come within the window.
+
+In 1,000 seeds, played both ways, that showed no fault of the product. With no window, 766 ends excused 1,132 of 80,866 posted items, and 486 of those were missing. With one, 10 ends excused 8, and 5 were missing. My first rule failed for seed 650: an encoder's item reached the group 38 ms after the playlist's last segment was sealed with items, while the one before that was undecided. Items keep their order, so that one could not have it, and it counts as waiting.
+
 ## What is left
 
 - A recording that loses the segment with a break's end has none. So does a break that is open at a restore.
-- An item is missing from a rendition that is withdrawn, or missing for over 30 s. One in video that a switch shows twice is listed twice.
-- An encoder's items are lost with a segment that is refused for room or funds, with an upload that never gets a position, and in an outage of over a minute. An uploader's item that is dated past its file's end is lost if its gateway stops just then.
+- An item is missing from a rendition that is withdrawn, or missing for over 30 s. One in video that a switch shows twice is listed twice. `lostitems_test.go` shows all three.
+- An encoder's items are lost with a segment that is refused for room or funds, with an upload that never gets a position, and in an outage of over a minute. An uploader's item that is dated past its file's end is lost if its gateway stops just then. These have no test, since the stories only stand in for the parts of a gateway that lose them.
 - `verify` cannot require an encoder's own end after an absence of over 10 s, since version 8 could have forgotten the break by then.
 
 ## Versions
