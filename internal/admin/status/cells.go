@@ -153,12 +153,19 @@ func (s *Summary) cell(number uint32) Cell {
 	return Cell{}
 }
 
+// isUncounted reports whether nobody who answers knows a cell's channels.
+func (s *Summary) isUncounted(c Cell) bool { return s.FundsUnread && c.Problem != "" }
+
+func (s *Summary) channelsOf(c Cell) string {
+	return either(s.isUncounted(c), "channels", fmt.Sprint(c.Channels, " channels"))
+}
+
 // ifStopped returns the network's state if a cell lists nothing.
 func (s *Summary) ifStopped(c Cell) State {
 	switch {
 	case len(s.Cells) == 0, c.Channels > 0 && c.Channels == len(s.Channels):
 		return Down
-	case c.Channels > 0:
+	case c.Channels > 0, s.isUncounted(c):
 		return Degraded
 	}
 	return AtRisk
@@ -167,7 +174,7 @@ func (s *Summary) ifStopped(c Cell) State {
 // alertOfCell says why nothing is known of a cell's channels. It is blank for one that answers.
 func (s *Summary) alertOfCell(number uint32) Alert {
 	c := s.cell(number)
-	effect := either(c.Channels == 0, "It has no channel.", fmt.Sprintf("Its %d channels are not listed, and no takedown of one is confirmed.", c.Channels))
+	effect := either(c.Channels == 0 && !s.isUncounted(c), "It has no channel.", "Its "+s.channelsOf(c)+" are not listed, and no takedown of one is confirmed.")
 	switch c.Problem {
 	case unlisted:
 		return Alert{AtRisk, fmt.Sprintf("This network file does not list cell %d.", number), "Its nodes and playlists are not shown.", "Copy today's network file here.", "cells"}
@@ -222,7 +229,7 @@ func (s *Summary) diagnoseCellsFleet(c Cell) {
 }
 
 func (s *Summary) alertNoGateway(c Cell, action string) {
-	s.alert(s.ifStopped(c), "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), fmt.Sprintf("Nobody can broadcast or watch its %d channels.", c.Channels), action)
+	s.alert(s.ifStopped(c), "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), "Nobody can broadcast or watch its "+s.channelsOf(c)+".", action)
 }
 
 func (s *Summary) diagnoseCellsRecorders(c Cell) {
@@ -238,6 +245,6 @@ func (s *Summary) diagnoseCellsRecorders(c Cell) {
 
 func (s *Summary) writeCells(w io.Writer, rows int) {
 	table(w, rows, "CELL\tSTATE\tGATEWAYS\tWORKERS\tCHANNELS\tLIVE", s.Cells, func(c Cell) []any {
-		return []any{c.Number, cmp.Or(c.Problem, "up"), fmt.Sprintf("%d of %d", c.Serving, c.Gateways), either(s.FundsUnread, "-", fmt.Sprintf("%d of %d", c.Connected, c.Workers)), c.Channels, either(c.Troubled(), "-", fmt.Sprint(c.Live))}
+		return []any{c.Number, cmp.Or(c.Problem, "up"), fmt.Sprintf("%d of %d", c.Serving, c.Gateways), either(s.FundsUnread, "-", fmt.Sprintf("%d of %d", c.Connected, c.Workers)), either(s.isUncounted(c), "-", fmt.Sprint(c.Channels)), either(c.Troubled(), "-", fmt.Sprint(c.Live))}
 	})
 }

@@ -76,3 +76,9 @@ func TestASuspendedChannelIsNotLosingVideo(t *testing.T) {
 	s.diagnoseChannels()
 	require.Empty(t, s.Alerts)
 }
+
+func TestADeadCellThatNobodyCanCountIsNotSaidToHaveNoChannel(t *testing.T) {
+	s := Summary{FundsUnread: true, Cells: []Cell{{Problem: noQuorum}}}
+	require.Equal(t, Degraded, s.alertOfCell(0).State)
+	require.Contains(t, s.alertOfCell(0).Effect, "Its channels are not listed")
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestACachesCheckOfAComingPartIsJudgedOnceThatExists(t *testing.T) {
@@ -49,5 +50,14 @@ func TestAChannelThatMayBeInAnotherCellIsNotCalledMissing(t *testing.T) {
 		o.err = playview.ErrUnknownChannel
 		o.handler.MayBeElsewhere = func(context.Context, string) bool { return mayBe }
 		require.Equal(t, want, o.get("index.m3u8").Code)
+	}
+}
+
+func TestAChannelThatMayBeInAnotherCellIsNotSaidToHaveEnded(t *testing.T) {
+	for mayBe, want := range map[bool]int{false: 200, true: 503} {
+		o := newOrigin()
+		o.view = &playview.View{Ended: true, Ladder: proof.DefaultLadder()}
+		o.handler.MayBeElsewhere = func(context.Context, string) bool { return mayBe }
+		require.Equal(t, want, o.get("240p.m3u8").Code)
 	}
 }

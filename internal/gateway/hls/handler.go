@@ -176,6 +176,11 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	if rung < 0 {
 		return errNoRendition
 	}
+	if p.view.Ended && len(p.view.Entries) == 0 { // That is all that a channel leaves in a cell from which it has moved.
+		if err := r.CheckCell(); err != nil {
+			return err
+		}
+	}
 	kind := viewers.LivePlaylist
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist

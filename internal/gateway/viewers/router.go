@@ -111,7 +111,7 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request
 	if err == nil {
 		return
 	}
-	if router.hidesAbsence(r, err) {
+	if r.hidesAbsence(err) {
 		err = errUnplaced
 	}
 	if r.Context().Err() != nil || !errors.Is(err, errBusy) && r.AwaitTurn(0) != nil {
@@ -121,9 +121,17 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request
 }
 
 // hidesAbsence reports whether a refusal is a 404 that another cell's gateway might not give.
-func (router *Router) hidesAbsence(r *Request, err error) bool {
+func (r *Request) hidesAbsence(err error) bool {
 	refusal, _ := errors.AsType[*Refusal](err)
-	return refusal != nil && refusal.status == http.StatusNotFound && router.MayBeElsewhere != nil && router.MayBeElsewhere(r.Context(), r.Subject.Channel)
+	return refusal != nil && refusal.status == http.StatusNotFound && r.CheckCell() != nil
+}
+
+// CheckCell comes before an answer that the channel has no video. It refuses if another cell may have the channel by now.
+func (r *Request) CheckCell() error {
+	if r.router.MayBeElsewhere != nil && r.router.MayBeElsewhere(r.Context(), r.Subject.Channel) {
+		return errUnplaced
+	}
+	return nil
 }
 
 func (router *Router) serve(r *Request) error {

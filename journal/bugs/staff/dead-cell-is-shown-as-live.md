@@ -15,6 +15,8 @@ When no ledger node knows of a leader, the leased gateways of a cell that answer
 
 Suspended channels are no longer said to lose video, nodes can be searched by state, and the keyboard's focus stays on the page after signing in.
 
+With the ledger dead too, my first fix said that a silent cell "has no channel", since only the cells that answer list theirs. A second outside test found that.
+
 A `status` that starts after a cell has died has never heard its recorders, so it lists none of them. In the first 5 s of an outage, the time left on standby is up to 5 s too long.
 
 Tests: `TestTheConsoleStatusAndChannelShowAgreeOnADeadCellAndADeadLedger`, in a browser, and those in `internal/admin/status/fleet_test.go`. It costs no call.

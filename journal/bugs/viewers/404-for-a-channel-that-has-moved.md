@@ -13,6 +13,8 @@
 
 **The same mistake elsewhere.** A name that the copy had seen deleted got 404, though another cell may have a new channel of that name. A sender whose channel had just been dropped from a full copy was told that there is no such channel. Both now get 503 unless the ledger has said so.
 
+A second outside test found the first fix incomplete: a channel that had ever broadcast in its old cell got 200 there, with an empty playlist that has ended. That answer now needs the same word (`TestAChannelThatMayBeInAnotherCellIsNotSaidToHaveEnded`).
+
 **Cost.** Without the money group, a 404 waits for one read of the cell. With the cell out too, a network of several cells answers 503 in its place.
 
 **Tests.** `TestOnlyTheCellCanSayThatAChannelHasNotLeftAnOldCopysCell` and `TestOnlyTheLedgersWordRulesOutAnotherCell`, which used to assert the wrong answer.
