@@ -22,6 +22,9 @@ No rule broke on order, wrong output, double payment, overspending, bans, or the
 
 Sixteen bugs, of which eight lost video. Nine were in kept sources, and most of those in how one is dated against orders, which version 9 had brought. Each has its entry under `bugs/`, or its row in the known issues.
 
+Two more then had half an hour each on the fixes to cells, ad breaks and the player. They found twelve bugs, most of them in those fixes. All twelve are mended.
+[The scripts](outside-scripts-for-version-9.patch) of all five need a `gop.h264` of 2 s beside each rig, and `1dcd928f` as `TOMBOLA_OLD`.
+
 These held, in one or two runs each:
 
 - An upgrade on air from `1dcd928f` with two cells, back, and on to `finalize`, through ten pauses of the ledger.

@@ -89,3 +89,20 @@ That reader wrote the store's two changes at the end. Another read the first of 
 | A test of late checks on referees was replaced, and then put back | The rule returned for small sources |
 | The store's tests expect a second peer after 200 ms, and not 70 | [The hedge is gone](../gateways/early-copy.md#the-hedge-of-copies-is-gone). Slow peers may now cause no second copy, where two were allowed |
 | The store's tests of readers fetch three segments, and not one | The copy follows only a steady reader. The assertions are the same |
+
+## With the fixes to cells, ad breaks, WHIP and restreams
+
+A reader who wrote none of these changes checked them. It found no unlisted loosening, and the audit is untouched.
+
+| Test | Change | Verdict |
+|---|---|---|
+| WHIP's receiver, the restreamer's world and `verify`'s live playlists | Their fixtures are as real ones are | As strict |
+| `TestConsoleTablesSayWhatStatusDoes` | A recorder's row stays, as unknown | As strict |
+| `TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath`, `TestSegmentsThatMoveToANewBroadcastKeepTheirOrder` | They need the last picture, and the seventh segment | Stricter |
+| `TestOnlyTheLedgersWordRulesOutAnotherCell`, `TestAChannelHasTheViewersOfItsSecondMostWatchedSegmentAtAllGateways`, `TestAChannelKeepsItsPlaceThroughRefusalsRestartsAndOutages` | They follow the fixes | Each had asserted its bug |
+| The tests of breaks, of posts' limits and of floods of cues | A next break has its own event | As strict |
+| Those of a WHIP session's URL | A process that has gone gives 503 | Justified |
+| `TestChannelsThatWentOffAirComeBackAShareAtATime` | It waits 160 ms, and not 110 | It follows a deliberate change. No test caps the new rise of 12% |
+| `TestEveryAcknowledgedPostIsListedOnceInEveryRung` | The seeded story of cues replaced it | **Weaker:** a playlist's end excused all earlier items, and it had no elections. That was mended. The new rule was then widened for one seed of 1,000, **which nobody else has read** |
+
+The same reader found that the simulation of lost video excuses four kinds of loss that the known issues did not name, and that P2 misstated which slow gateways a read waits for. Both are now stated, and neither is cured.
