@@ -194,7 +194,8 @@ func (s *Setter) cut(now time.Time, wait time.Duration, ranks []rank.Rank) {
 	}
 	kept := countKept(ranks, s.cutOff)
 	fits, known := s.listedOver(now, span)
-	if !known || now.Sub(s.stalledAt) < restartTakes+waves || catchesUp && fits > keepsUp*float64(kept) {
+	lately, _ := s.listedOver(now, deadlines.SegmentLength) // A slow restart is in the longer span for as long as that lasts.
+	if !known || now.Sub(s.stalledAt) < restartTakes+waves || catchesUp && max(fits, lately) > keepsUp*float64(kept) {
 		return // As far as anyone can tell, the queue is a backlog that will pass.
 	}
 	share := 1 - slack

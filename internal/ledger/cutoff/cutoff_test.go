@@ -70,6 +70,13 @@ func TestABacklogIsCutOnlyIfTheNodeDoesNotKeepUp(t *testing.T) {
 	}
 }
 
+func TestANodeThatRestartedSlowlyIsNotCutOnceItKeepsUp(t *testing.T) {
+	n := newNode(400)
+	n.now = n.now.Add(4 * time.Second)
+	n.run(restartTakes+waves-2*time.Second, time.Second, 0, 1)
+	require.Equal(t, 400, n.run(waves, time.Second, 550, 1))
+}
+
 func TestACollapseThatBeginsWithAStallIsCutAsSoonAsAnyOther(t *testing.T) {
 	const symptom = "nobody was refused"
 	if knownbug.Fails(t, symptom) {
