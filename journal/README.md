@@ -689,6 +689,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Starved gateways spent their CPU on the channels that they had refused](bugs/overload/refusals-keep-starved-gateways-starved.md)
 - [A refused channel's positions got no gap until it returned](bugs/overload/refused-channel-strands-positions.md)
 - [A channel's rest outlasted the channels that it made room for](bugs/overload/rest-outlasts-its-sharers.md)
+- [A ledger that had restarted slowly was cut just as it kept up](bugs/overload/slow-restart-is-cut-though-it-keeps-up.md)
 - [A starved gateway with under 120 channels never shed any](bugs/overload/small-gateways-never-shed.md)
 - [One thrifty channel kept all others new for a minute](bugs/overload/thrifty-channel-keeps-others-on-trial.md)
 
